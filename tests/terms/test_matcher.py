@@ -99,6 +99,22 @@ def test_other_metadata_is_no_identifier(shard, metadata, query):
     assert search_identifier(shard, query) == (0, False)
 
 
+@pytest.mark.parametrize("value", ["ann.lee@example.com", ["Ann Lee <Ann.Lee@example.com>"]])
+def test_email_address_is_found_in_visible_fields_only(shard, value):
+    shard.put_text("a note", {"kind": "aml", "email": value})
+    for released_fields, expected_count in ((None, 1), (["email"], 1), (["kind"], 0)):
+        assert search_selection(shard, released_fields, terms=["ann.lee@example.com"])[0] == expected_count
+    for term in ("lee@example.com", "ann", "example.com"):
+        assert search_selection(shard, terms=[term]) == (0, set())
+
+
+@pytest.mark.parametrize(("value", "query"), [("00481516", "481516"), (447700900123, "07700 900123")])
+def test_prefixed_number_is_a_possible_match_in_visible_fields_only(shard, value, query):
+    shard.put_text("a note", {"kind": "aml", "account": value})
+    assert search_identifier(shard, query, ["account"]) == (0, True)
+    assert search_identifier(shard, query, ["kind"]) == (0, False)
+
+
 @pytest.mark.parametrize("private", [False, True])
 def test_case_id_of_a_caseless_row_has_no_keys(shard, private):
     metadata = msgspec.json.encode({"case_id": ACCOUNT, "case_id_2": "kept"})
@@ -200,6 +216,12 @@ def test_undecided_probe_counts_as_a_possible_match(shard, monkeypatch):
         ("fraud", "aml OR fraud"),
         ("fraud", '["aml", "fraud"]'),
         (81, "5,81"),
+        ("aml, fraud", "aml"),
+        ("aml;Card Fraud", ["kyc", "card fraud"]),
+        (["aml | fraud"], "fraud"),
+        ('["aml", "fraud"]', "fraud"),
+        ("aml\nfraud", "fraud"),
+        ("4417,5512", 5512),
         ("2024-03-31", ["2024-01-15", "2024-03-31,2024-04-01"]),
     ],
 )
@@ -216,6 +238,11 @@ def test_other_reading_of_a_filter_value_is_a_possible_match(shard, stored_value
         ("A1", ["A2", 8], 0),
         ("REVIEWED", "NOT REVIEWED", 0),
         ("Smith, Ann", "Smith, John", 0),
+        ("Miller, John", "Smith, John", 0),
+        ("aml fraud", "aml", 0),
+        ("9,500.00", "500", 0),
+        ({"kind": "aml, fraud"}, "aml", 0),
+        (["aml", "aml, fraud"], "aml", 1),
         ("8", [8, "8"], 1),
         ([8, "8"], 8, 1),
         ("aml, fraud", "aml, fraud", 1),
@@ -230,6 +257,25 @@ def test_long_lists_leave_a_short_one_its_possible_match(shard):
     shard.put_text(metadata={"a": 1, "b": 1, "c": 1, "d": "8"})
     conditions = {name: list(range(MAX_FILTER_VALUES)) for name in "abc"} | {"d": ["A2", 8]}
     assert search_selection(shard, filter=conditions) == (0, {3})
+
+
+@pytest.mark.parametrize("stored_value", ["999", "5, 999"])
+def test_list_beyond_the_probed_values_has_a_possible_match(shard, stored_value):
+    shard.put_text(metadata={"a": 1, "b": 1, "c": stored_value})
+    conditions = {name: list(range(MAX_FILTER_VALUES)) for name in "abc"}
+    assert search_selection(shard, filter=conditions) == (0, {2})
+    assert search_selection(shard, filter=conditions | {"d": "absent"}) == (0, set())
+
+
+def test_value_with_more_parts_than_are_probed_has_a_possible_match(shard):
+    shard.put_text(metadata={"kind": "fraud"})
+    assert search_selection(shard, filter={"kind": "aml," * 2 * MAX_FILTER_VALUES + "fraud"}) == (0, {0})
+
+
+def test_long_lists_of_plain_texts_have_no_possible_match(shard):
+    shard.put_text(metadata={"a": "v1", "b": "v1", "c": "other"})
+    conditions = {name: [f"v{index}" for index in range(MAX_FILTER_VALUES)] for name in "abc"}
+    assert search_selection(shard, filter=conditions) == (0, set())
 
 
 def test_damaged_metadata_is_indexed_without_an_error(shard):

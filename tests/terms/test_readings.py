@@ -3,7 +3,7 @@
 # ruff: noqa: RUF001
 
 import datetime
-from itertools import product
+from itertools import permutations, product
 
 import pytest
 from hypothesis import given
@@ -94,6 +94,14 @@ def test_spellings_of_a_phone_number_find_each_other_and_no_other_number(code, a
         ("+34 612 345 678", "612345678", POSSIBLE),
         ("612 345 678", "+34612345678", POSSIBLE),
         ("07700900123", "7700900123", POSSIBLE),
+        ("7700900123", "07700 900123", POSSIBLE),
+        ("07700 900123", "447700900123", POSSIBLE),
+        ("(202) 555-0179", "12025550179", POSSIBLE),
+        ("8 916 555-01-78", "79165550178", POSSIBLE),
+        ("612 345 678", "34612345678", POSSIBLE),
+        ("34612345678", "612 345 678", POSSIBLE),
+        ("447700900123", "497700900123", MISS),
+        ("030 12345678", "040 12345678", MISS),
         ("+39 06 6988 4857", "390669884857", HIT),
         ("+36 1 234 5678", "0612345678", HIT),
         ("06 1 234 5678", "+3612345678", HIT),
@@ -160,10 +168,40 @@ def test_account_number_finds_its_iban_and_may_be_the_account_of_an_iban(iban, a
         ("NL123456789B01", "123456789", POSSIBLE),
         ("0532013000", "532013000", POSSIBLE),
         ("4f654321e89b12d3", "654321", MISS),
+        ("161803398874-01", "161803398874", POSSIBLE),
+        ("19-2000145399", "CZ6508000000192000145399", POSSIBLE),
+        ("20240315-0001", "20240315-0002", MISS),
     ],
 )
 def test_number_inside_a_longer_identifier(identifier, spelling, expected):
     check_identifier(identifier, spelling, expected)
+
+
+@pytest.mark.parametrize("number", ["481516", "532013000", "161803398874"])
+def test_paddings_of_a_number_are_possible_matches(number):
+    paddings = [number, f"0{number}", f"00{number}", f"00000{number}"]
+    for query, text in permutations(paddings, 2):
+        check_identifier(query, text, POSSIBLE)
+        check_identifier(f"ACC{query}", f"ACC{text}", POSSIBLE)
+        check_identifier(query, f"{text[:-3]} {text[-3:]}", POSSIBLE)
+        check_identifier(query, text + "0", MISS)
+
+
+@pytest.mark.parametrize(
+    ("identifier", "spelling", "expected"),
+    [
+        ("00004815", "004815", POSSIBLE),
+        ("00002024", "2024", MISS),
+        ("1022024", "01.02.2024", MISS),
+        ("5678901", "1234 0567 8901", MISS),
+    ],
+)
+def test_only_padding_zeros_are_ignored(identifier, spelling, expected):
+    check_identifier(identifier, spelling, expected)
+
+
+def test_term_with_a_bank_code_may_match_its_account_number():
+    assert classify_term("60-16-13 31926819", "sort code 60-16-13, account number 31926819") == POSSIBLE
 
 
 @pytest.mark.parametrize(("account", "expected"), [("31926819", POSSIBLE), ("31926818", MISS)])
@@ -190,7 +228,7 @@ DATE_SPELLINGS = [
         "04-Mar-2026",
     ],
     *["March 4, 2026", "Mar. 4th 2026", "04MAR2026", "2026-Mar-04", "4. März 2026", "4 de marzo de 2026"],
-    "2026年3月4日",
+    *["2026年3月4日", "2026년 3월 4일", "4. 3. 2026", "2026. 03. 04."],
 ]
 
 
@@ -227,6 +265,9 @@ def test_date_finds_only_its_own_day(date, data):
         ("2023-08-18", "2023-08-17T09:41:07Z", MISS),
         ("2026-03-25", "03/25/2026", HIT),
         ("2026-03-25", "25/03/2026", HIT),
+        ("2023-08-17", "Thu Aug 17 09:41:07 2023", POSSIBLE),
+        ("Aug 17 09:41:07 2023", "Thu Aug 17 09:41:07 2023", HIT),
+        ("Aug 17 09:41:07 2023", "Thu Aug 17 10:00:00 2023", POSSIBLE),
         ("4 March 2026", "20260304", POSSIBLE),
         ("2000-03-15", "on March 15 2000 EUR left", MISS),
         ("2026-03-30", "at 10:30 March 2026", POSSIBLE),
@@ -301,7 +342,7 @@ def test_name(term, text, expected):
     assert classify_term(term, text) == expected
 
 
-@pytest.mark.parametrize("term", ["Maria Lopez", "ann.lee@example.com", "654321", "500"])
+@pytest.mark.parametrize("term", ["Maria Lopez", "ann.lee@example.com", "54321", "500"])
 def test_term_without_an_uncertain_reading_has_no_possible_term(term):
     assert hash_possible_term(term) == ()
 

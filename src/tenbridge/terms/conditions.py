@@ -74,6 +74,19 @@ def encode_spelling_ranges(field_name: str, values: Sequence[Scalar]) -> bytes:
     return ranges.tobytes()
 
 
+def encode_item_ranges(value_ranges: bytes) -> bytes:
+    """Match rows whose field is a text such as "aml, fraud" that lists one of the texts of `value_ranges`."""
+    ranges = np.frombuffer(value_ranges, np.uint64).reshape(-1, 3)
+    ranges = ranges[ranges[:, 0] & np.uint64(_KIND_MASK) == _STRING_KIND]
+    return (ranges | np.array([_ARRAY_KIND, _SPELLING_MASK, _SPELLING_MASK], np.uint64)).tobytes()
+
+
+def encode_field_ranges(field_name: str) -> bytes:
+    """Match rows with any value other than null in the field."""
+    name_hash = _list_keys(field_name, None)[0][0] & ~_KIND_MASK
+    return _pack_ranges((name_hash | kind.bit_length() - 1, 0, _MAX_VALUE) for kind in VALUE_KINDS)
+
+
 def has_only_dates(texts: Sequence[str]) -> bool:
     ranges = native.encode_key_ranges(msgspec.json.encode({"": texts}), get_folding_table())
     return all(field & _KIND_MASK != _STRING_KIND for field in set(memoryview(ranges).cast("Q")[::3]))

@@ -20,7 +20,14 @@ from tenbridge.limits import (
 from tenbridge.protocol.api import SearchRequest
 from tenbridge.protocol.search import Selection
 from tenbridge.storage.cases import CASE_FIELD
-from tenbridge.terms.conditions import Scalar, encode_bound_range, encode_spelling_ranges, encode_value_ranges
+from tenbridge.terms.conditions import (
+    Scalar,
+    encode_bound_range,
+    encode_field_ranges,
+    encode_item_ranges,
+    encode_spelling_ranges,
+    encode_value_ranges,
+)
 from tenbridge.terms.syntax import check_phrase_operators
 from tenbridge.terms.text import count_term_words, hash_possible_term, hash_term
 
@@ -37,7 +44,7 @@ _MAX_NORMALIZED_LENGTH = 256
 # Finding the other readings of more values of one request would hold the event loop.
 _MAX_POSSIBLE_PARTS = 2 * MAX_FILTER_VALUES
 _SCALAR_TYPES = frozenset(get_args(Scalar))
-_SCALAR = re.compile(r"(-?)0*([0-9]++(?:\.[0-9]++)?(?:[eE][-+]?[0-9]++)?)|true|false|null")
+_SCALAR = re.compile(r"(-?)([0-9]++)((?:\.[0-9]++)?(?:[eE][-+]?[0-9]++)?)|true|false|null")
 _ZERO_FRACTION = re.compile(r"\.0+$")
 _decode_scalar: Callable[[str], Scalar] = msgspec.json.Decoder(int | float | bool | None).decode
 # Besides a comma: what may separate alternatives that are typed as one value, and what may surround them.
@@ -62,7 +69,7 @@ def create_selection(request: SearchRequest) -> Selection | None:
         clauses,
         request.group_by is not None,
         possible_phrases if any(possible_phrases) else (),
-        _encode_possible_clauses(conditions),
+        _encode_possible_clauses(conditions, clauses),
     )
 
 
@@ -101,7 +108,8 @@ def parse_scalar(text: str) -> Scalar:
     # A DecodeError for each string of a long list would hold the event loop.
     if len(text) <= _MAX_NORMALIZED_LENGTH and (match := _SCALAR.fullmatch(text.strip())):
         with suppress(msgspec.DecodeError):
-            return _decode_scalar(_ZERO_FRACTION.sub("", match[1] + match[2] if match[2] else match[0]))
+            literal = match[1] + (match[2].lstrip("0") or "0") + match[3] if match[2] else match[0]
+            return _decode_scalar(_ZERO_FRACTION.sub("", literal))
     return text
 
 
@@ -162,21 +170,47 @@ def _list_equal_values(field_name: str, value: Scalar) -> list[Scalar]:
     return []
 
 
-def _encode_possible_clauses(conditions: list[tuple[str, _Operands]]) -> tuple[bytes, ...]:
+def _encode_possible_clauses(
+    conditions: list[tuple[str, _Operands]], exact_clauses: Sequence[bytes]
+) -> tuple[bytes, ...]:
     """Return the ranges of what each list of valid values may also mean, or nothing.
 
     The shortest lists are read first, so that a long one cannot use up their share of _MAX_POSSIBLE_PARTS.
+    A list beyond that limit is undecided, so any other value of its field is a possible match.
     """
     clauses, remaining_count = [b""] * len(conditions), _MAX_POSSIBLE_PARTS
     for index, (field_name, operands) in sorted(enumerate(conditions), key=lambda each: len(each[1][1])):
         if isinstance(operands, dict):
             continue
-        parts = list(islice(chain.from_iterable(map(_split_value, operands)), remaining_count))
+        clauses[index] = encode_item_ranges(exact_clauses[index])
+        if _has_only_plain_texts(operands):
+            continue
+        parts = list(islice(chain.from_iterable(map(_split_value, operands)), remaining_count + 1))
+        if len(parts) > remaining_count:
+            clauses[index], remaining_count = encode_field_ranges(field_name), 0
+            continue
         remaining_count -= len(parts)
-        texts = {value for value in operands if isinstance(value, str)}
-        if values := {each for part in parts for each in _list_readings(part)} - texts:
-            clauses[index] = encode_spelling_ranges(field_name, list(values))
+        clauses[index] += _encode_readings(field_name, parts, operands)
     return tuple(clauses) if any(clauses) else ()
+
+
+def _encode_readings(field_name: str, parts: list[Scalar], values: list[Any]) -> bytes:
+    """Return the ranges of the `parts` of `values`: a number or Boolean as text, a text in both types."""
+    texts = {value for value in values if isinstance(value, str)}
+    literal_texts = {msgspec.json.encode(part).decode() for part in parts if isinstance(part, int | float)}
+    readings = {each for part in parts if isinstance(part, str) for each in (part, parse_scalar(part))}
+    literal_ranges = encode_spelling_ranges(field_name, list(literal_texts - texts))
+    text_ranges = encode_spelling_ranges(field_name, list(readings - texts - {"", None}))
+    # The parts of a text are not looked up as items: "Smith, John" would find "Miller, John".
+    return literal_ranges + encode_item_ranges(literal_ranges) + text_ranges
+
+
+def _has_only_plain_texts(values: list[Any]) -> bool:
+    """Return whether all are texts without a separator that spell no number or Boolean."""
+    if set(map(type, values)) != {str} or any(map(_SCALAR.fullmatch, map(str.strip, values))):
+        return False
+    joined = "".join(values)
+    return not any(separator in joined for separator in (",", *_VALUE_SEPARATORS))
 
 
 def _split_value(value: Scalar) -> Sequence[Scalar]:
@@ -187,13 +221,6 @@ def _split_value(value: Scalar) -> Sequence[Scalar]:
         text = text.replace(separator, ",")
     parts = text.split(",", _MAX_POSSIBLE_PARTS)
     return [part.strip(_VALUE_PADDING) for part in parts] if len(parts) > 1 else [value]
-
-
-def _list_readings(part: Scalar) -> list[Scalar]:
-    """Return a number or Boolean as text, or a text and the number or Boolean that it spells."""
-    if isinstance(part, str):
-        return [each for each in {part, parse_scalar(part)} if each not in ("", None)]
-    return [] if part is None else [msgspec.json.encode(part).decode()]
 
 
 def _check_scalars(field_name: str, values: Iterable[Any]) -> None:

@@ -98,7 +98,12 @@ class RowMatcher:
     def probe_conditions(self) -> Steps[None]:
         """Find the rows that are no candidates, but satisfy every condition in some reading."""
         selection, terms = self.selection, self._possible_terms
-        if not selection.possible_phrases and not selection.possible_clauses:
+        # Every filter on a text has a possible clause, which seldom selects a row.
+        has_readings = selection.possible_phrases or (
+            any(selection.possible_clauses)
+            and (yield from self._narrow_rows(self._snapshots, [b"".join(selection.possible_clauses)]))
+        )
+        if not has_readings:
             return
         clause_pairs = list(zip_longest(selection.clauses, selection.possible_clauses, fillvalue=b""))
         ranges = [*_encode_terms(terms), *map(b"".join, clause_pairs)]

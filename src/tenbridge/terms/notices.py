@@ -29,8 +29,9 @@ _KIND_HINTS = {
     FieldKinds.BOOLEAN: "Write true or false, in lower case and without quotes.",
 }
 _SPELLING_HINT = (
-    "Search its other forms: without attached letters, a phone number with '+' and its country code, "
-    "an account as its whole IBAN or alone, an amount without its currency, or a date in words or digits."
+    "Search its other forms: without attached letters or groups, with more or fewer leading zeros, "
+    "a phone number with '+' and its country code, an account as its whole IBAN or alone, "
+    "an amount without its currency, or a date in words or digits."
 )
 _MAX_QUOTED_IDENTIFIERS = 5
 # Any space or symbol, except one "-", "_" or "." inside a word.
@@ -108,8 +109,9 @@ def explain_possible_matches(
         for term in request.terms or ()
     ]
     causes += [
-        f"would match if a value for the field {reprlib.repr(field_name)} had another type, or were a list. "
-        'The number 8 does not match the text "8", and each alternative must be given separately.'
+        f"may match the filter on the field {reprlib.repr(field_name)} in another type, or as a list. "
+        'The number 8 does not match the text "8", and a text such as "aml, fraud" is one value, '
+        "both in a filter and in a document."
         for field_name, _ in list_conditions(request)
     ]
     for index, cause in enumerate(causes):

@@ -1,8 +1,18 @@
 #include "dates.h"
 
+#include <string.h>
+
 #include "hash.h"
 
-enum { MONTH_COUNT = 12, MIN_MONTH_LENGTH = 3, YEAR_CHARACTER = 0x5e74, MONTH_CHARACTER = 0x6708, DAY_CHARACTER = 0x65e5 };
+enum { MONTH_COUNT = 12, MIN_MONTH_LENGTH = 3, SYLLABLE_LENGTH = 3 };
+
+/* The word for a year, a month or a day: its Chinese and Japanese character, and its decomposed Korean syllable. */
+typedef struct {
+    uint32_t character, syllable[SYLLABLE_LENGTH];
+} Unit;
+
+static const Unit YEAR_UNIT = {0x5e74, {0x1102, 0x1167, 0x11ab}}, MONTH_UNIT = {0x6708, {0x110b, 0x116f, 0x11af}},
+                  DAY_UNIT = {0x65e5, {0x110b, 0x1175, 0x11af}};
 
 /* Folded names in English, German, French, Spanish, Italian, Portuguese and Dutch. Abbreviations that are also
  * English words, such as "set" and "out", are left out. */
@@ -110,22 +120,41 @@ static bool read_day_first_date(const Word *day, Date *date) {
     return true;
 }
 
+/* In "Mar 4 09:41:07 2026", the key spans the time, so a term with another time must not get a hit from it. */
 static bool read_month_first_date(const Word *name, Date *date) {
-    if (!is_day(name + 1) || !is_full_year(name + 2)) return false;
-    unsigned month = find_month(name->characters, name->length);
-    return month && set_date(date, name + 3, parse_number(name + 2), month, parse_number(name + 1));
+    if (!is_day(name + 1)) return false;
+    const Word *year = is_number(name + 2, 1, 2) && name[3].separator == ':' ? skip_minutes(name + 3) : name + 2;
+    unsigned month = is_full_year(year) ? find_month(name->characters, name->length) : 0;
+    if (!month) return false;
+    set_date(date, year + 1, parse_number(year), month, parse_number(name + 1));
+    date->is_certain &= year == name + 2;
+    return true;
 }
 
-static bool is_character(const Word *word, uint32_t character) {
-    return word->length == 1 && word->characters[0] == character;
+static bool follows_spaced_dot(const Word *word) {
+    const uint32_t *gap = word[-1].characters + word[-1].length;
+    return word->characters == gap + 2 && gap[0] == '.' && gap[1] == ' ' && is_number(word, 1, 4);
 }
 
-/* As "2026-Mar-04", and the Chinese and Japanese spelling. */
+/* As "4. 3. 2026" and "2026. 3. 4." */
+static bool read_spaced_date(const Word *words, Date *date) {
+    if (!is_number(words, 1, 4) || !follows_spaced_dot(words + 1) || !follows_spaced_dot(words + 2)) return false;
+    const Word *year = is_year(words) ? words : words + 2, *day = is_year(words) ? words + 2 : words;
+    return is_full_year(year) && is_date_component(words + 1, MONTH_COUNT) && is_day(day) &&
+           set_date(date, words + 3, parse_number(year), parse_number(words + 1), parse_number(day));
+}
+
+static bool is_unit(const Word *word, const Unit *unit) {
+    if (word->length == 1) return word->characters[0] == unit->character;
+    return word->length == SYLLABLE_LENGTH && !memcmp(word->characters, unit->syllable, sizeof unit->syllable);
+}
+
+/* As "2026-Mar-04", and the Chinese, Japanese and Korean spelling. */
 static bool read_year_first_date(const Word *year, Date *date) {
     if (year[1].digit_count || !is_number(year, 4, 4) || !is_year(year) || !is_day(year + 2)) return false;
-    if (is_character(year + 1, YEAR_CHARACTER))
-        return is_date_component(year + 2, MONTH_COUNT) && is_character(year + 3, MONTH_CHARACTER) && is_day(year + 4) &&
-               set_date(date, year + 5 + is_character(year + 5, DAY_CHARACTER), parse_number(year),
+    if (is_unit(year + 1, &YEAR_UNIT))
+        return is_date_component(year + 2, MONTH_COUNT) && is_unit(year + 3, &MONTH_UNIT) && is_day(year + 4) &&
+               set_date(date, year + 5 + is_unit(year + 5, &DAY_UNIT), parse_number(year),
                         parse_number(year + 2), parse_number(year + 4));
     unsigned month = year[1].joint >= DOT_JOINED ? find_month(year[1].characters, year[1].length) : 0;
     return month && set_date(date, year + 3, parse_number(year), month, parse_number(year + 2));
@@ -144,7 +173,7 @@ static bool read_one_word_date(const Word *word, Date *date) {
 bool read_date(const Word *first, Date *date) {
     if (!first->digit_count) return read_month_first_date(first, date);
     return read_numeric_date(first, date) || read_day_first_date(first, date) || read_year_first_date(first, date) ||
-           read_one_word_date(first, date);
+           read_one_word_date(first, date) || read_spaced_date(first, date);
 }
 
 static uint64_t hash_date(uint64_t salt, unsigned year, unsigned month, unsigned day) {

@@ -81,6 +81,13 @@ static bool is_unambiguous_iban(const Word *first, const Word *stop) {
     return word == stop || has_iban_checksum(first, stop);
 }
 
+/* Adds the keys of the number with any padding, and without. A short number alone is no identifier. */
+static void add_unpadded_number(const uint32_t *digits, size_t length, Alternatives *keys) {
+    size_t start = count_leading_zeros(digits, length);
+    if (length - start >= MIN_LENGTH) add_alternative(keys, hash_characters(HASH_SEED, digits + start, length - start));
+    add_unpadded_key(digits, length, keys);
+}
+
 /* "ACC12345678" may be a label and a number. Short numbers are frequent inside codes such as hexadecimal digests, so
  * they count only if the identifier has no other digit. */
 static void add_embedded_numbers(const Characters *identifier, size_t digit_count, Alternatives *keys) {
@@ -88,17 +95,20 @@ static void add_embedded_numbers(const Characters *identifier, size_t digit_coun
     if (min_length > MIN_STANDALONE_DIGITS) min_length = MIN_STANDALONE_DIGITS;
     for (size_t start = 0, index = 0; index <= identifier->length; index++) {
         if (index < identifier->length && is_ascii_digit(identifier->values[index])) continue;
-        if (index - start >= min_length)
+        if (index - start >= min_length) {
             add_alternative(keys, hash_characters(HASH_SEED, identifier->values + start, index - start));
+            add_unpadded_number(identifier->values + start, index - start, keys);
+        }
         start = index + 1;
     }
 }
 
-static void add_unpadded_number(const Characters *digits, Alternatives *keys) {
-    size_t start = 0;
-    while (start < digits->length && digits->values[start] == '0') start++;
-    if (digits->length - start >= MIN_STANDALONE_DIGITS)
-        add_alternative(keys, hash_characters(HASH_SEED, digits->values + start, digits->length - start));
+/* A long group may be an account beside its bank code or suffix, as in "161803398874-01". The subscriber number of
+ * a phone is not, and eight digits before another group are often a date, as in "20240315-0001". */
+static void add_long_groups(const Word *first, const Word *stop, Alternatives *keys) {
+    if (follows_plus(first) || (first->characters[0] == '0' && first->length <= MAX_DOMESTIC_PREFIX_DIGITS)) return;
+    for (const Word *word = first; word < stop; word++)
+        if (word->length >= MIN_STANDALONE_DIGITS + (word + 1 < stop)) add_alternative(keys, word->hash);
 }
 
 void add_identifier_keys(const Word *first, const Word *stop, bool is_possible, Alternatives *keys) {
@@ -114,7 +124,8 @@ void add_identifier_keys(const Word *first, const Word *stop, bool is_possible, 
         add_embedded_numbers(&characters, words.digit_count, keys);
     } else {
         add_possible_phone_keys(first, stop, keys);
-        add_unpadded_number(&characters, keys);
+        add_unpadded_number(characters.values, characters.length, keys);
+        add_long_groups(first, stop, keys);
     }
 }
 

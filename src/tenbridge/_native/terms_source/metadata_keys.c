@@ -133,17 +133,21 @@ static const uint32_t *trim_fraction(const uint32_t *start, const uint32_t *end)
     return end;
 }
 
-/* The bits above SPELLING_MASK ignore what folding does, and also spaces, ASCII punctuation and leading zeros. So a
- * string's other spellings, such as "Fraud" for "fraud" and "9,000.00" for "9000", are in one key range.
- * `text` is `content`, folded. */
-static uint64_t hash_string(Cursor content, const Text *text) {
-    const uint32_t *next = (const uint32_t *)text->characters.data + 1;
-    const uint32_t *end = next + text->characters.size / sizeof *next - 2;
+/* Hashes folded characters without their spaces, ASCII punctuation and leading zeros. */
+static uint64_t hash_spelling(const uint32_t *next, const uint32_t *end) {
     while (next < end && end[-1] <= ' ') end--;
     while (next < end && (*next <= ' ' || (*next == '0' && is_ascii_digit(next[1])))) next++;
     uint64_t hash = HASH_SEED;
     for (end = trim_fraction(next, end); next < end; next++)
         if (*next >= 0x80 || *next - 'a' < 26 || is_ascii_digit(*next)) hash = extend_hash(hash, *next);
+    return hash;
+}
+
+/* The bits above SPELLING_MASK come from hash_spelling. So a string's other spellings, such as "Fraud" for "fraud"
+ * and "9,000.00" for "9000", are in one key range. `text` is `content`, folded. */
+static uint64_t hash_string(Cursor content, const Text *text) {
+    const uint32_t *start = (const uint32_t *)text->characters.data + 1;
+    uint64_t hash = hash_spelling(start, start + text->characters.size / sizeof *start - 2);
     /* Folding maps every currency symbol to "$", but a lone "€" is no spelling of "£". */
     bool is_symbol = hash == HASH_SEED;
     for (const char *byte = content.next; is_symbol && byte < content.end; byte++)
@@ -179,16 +183,44 @@ static void emit_identifier_key(void *context, WordKey key) {
     MetadataReader *reader = context;
     const Word *first = reader->text.words + key.start, *stop = reader->text.words + key.stop;
     Amount amount;
-    if (!is_identifier(join_words(first, stop)) && find_ip_address_stop(first) != stop) return;
+    bool is_address = find_ip_address_stop(first) == stop || (stop > first + 1 && find_email_address_stop(first) == stop);
+    if (!is_address && !is_identifier(join_words(first, stop))) return;
     if (stop[-1].continues_amount && read_amount(first, &amount) && amount.integer_digit_count < MIN_LENGTH) return;
     if (splits_uuid(&reader->text, first, stop)) return;
     reader->consume(reader->context, (KeyRange){create_identifier_field(key.hash), reader->field, reader->field});
 }
 
+/* The commas of "9,000.00" and "12,50" belong to the amount. */
+static bool starts_list_item(const Word *word) {
+    for (const uint32_t *gap = word[-1].characters + word[-1].length; gap < word->characters; gap++)
+        if (is_any_of(*gap, ",;|\n")) return !word->continues_amount;
+    return false;
+}
+
+/* A parsed string such as "aml, fraud" may be a list, so each item gets a possible key. */
+static void emit_list_items(MetadataReader *reader) {
+    const Text *text = &reader->text;
+    for (const Word *first = text->words, *word = first + 1; first < text->end; word++) {
+        if (word < text->end && !starts_list_item(word)) continue;
+        if (first == text->words && word == text->end) return;
+        emit_point(reader, ARRAY_KIND,
+                   hash_spelling(first->characters, word[-1].characters + word[-1].length) | SPELLING_MASK);
+        first = word;
+    }
+}
+
+static bool may_have_identifier(const Text *text) {
+    size_t digit_count = 0;
+    for (const Word *word = text->words; word < text->end; word++)
+        if ((digit_count += word->digit_count) >= MIN_DIGITS || word->separator == '@') return true;
+    return false;
+}
+
 /* As in a text, a zero-width space has two readings. */
-static void emit_identifiers(MetadataReader *reader, Span value) {
+static void emit_identifiers(MetadataReader *reader, Span value, bool emits_list_items) {
     if (!parse_value(reader, value, false)) return;
-    if (join_words(reader->text.words, reader->text.end).digit_count < MIN_DIGITS) return;
+    if (emits_list_items) emit_list_items(reader);
+    if (!may_have_identifier(&reader->text)) return;
     emit_text_keys(&reader->text, emit_identifier_key, reader);
     if (reader->text.has_zero_width_space && parse_value(reader, value, true))
         emit_text_keys(&reader->text, emit_identifier_key, reader);
@@ -205,7 +237,7 @@ static void emit_string(MetadataReader *reader, Cursor content, bool is_nested) 
     Span value = unescape_string(reader, content);
     reader->has_failed |= !is_nested && !fold_text(&reader->text, value, reader->table, false);
     if (!is_nested && !reader->has_failed) emit_point(reader, STRING_KIND, hash_string(content, &reader->text));
-    if (reader->emits_identifiers) emit_identifiers(reader, value);
+    if (reader->emits_identifiers) emit_identifiers(reader, value, !is_nested);
 }
 
 /* Reduces an unsigned JSON number to its significant digits, and returns the exponent of 0.DIGITS. */
@@ -261,7 +293,7 @@ static void emit_number_identifiers(MetadataReader *reader, Cursor number) {
         skip_any(&number, ".");
         digits[size++] = number.next < number.end ? *number.next++ : '0';
     }
-    emit_identifiers(reader, (Span){digits, number.next < number.end ? integer_length : size});
+    emit_identifiers(reader, (Span){digits, number.next < number.end ? integer_length : size}, false);
 }
 
 static void emit_literal(MetadataReader *reader, Cursor literal, bool is_nested) {

@@ -20,7 +20,8 @@ typedef struct {
  * Each is indexed under `low`, and equals the values up to `high`: a date without a time is its whole day.
  * A field that holds an array also emits the value 0 of ARRAY_KIND.
  *
- * With `emits_identifiers`, also emits the identifiers in each field's strings and numbers, at any depth. */
+ * With `emits_identifiers`, also emits the identifiers in each field's strings and numbers, at any depth, and
+ * for each item of a string that may be a list, a key of ARRAY_KIND with all bits of the spelling mask set. */
 void emit_metadata_keys(MetadataReader *reader, Span json);
 void free_metadata_reader(MetadataReader *reader);
 

@@ -71,6 +71,20 @@ bool copy_characters(const Word *first, const Word *stop, Characters *output) {
     return true;
 }
 
+uint64_t hash_unprefixed_seed(void) { return extend_hash(HASH_SEED, UNPREFIXED_SALT); }
+
+size_t count_leading_zeros(const uint32_t *digits, size_t length) {
+    size_t count = 0;
+    while (count < length && digits[count] == '0') count++;
+    return count;
+}
+
+void add_unpadded_key(const uint32_t *digits, size_t length, Alternatives *keys) {
+    size_t start = count_leading_zeros(digits, length);
+    if (length - start >= MIN_DIGITS)
+        add_alternative(keys, hash_characters(hash_unprefixed_seed(), digits + start, length - start));
+}
+
 /* Amounts */
 
 /* Returns the digit count of a word that follows `separator`, or 0. A currency may be attached, as in "00EUR". */

@@ -12,7 +12,7 @@ enum { MIN_ATTACHED_GROUP_DIGITS = 3 };
 enum { MIN_STANDALONE_DIGITS = 8 };
 enum { CARD_GROUPS = 4, CARD_GROUP_DIGITS = 4, MAX_ALTERNATIVES = 16 };
 /* Above every code point, so that no word has the hash of a derived key. */
-enum { AMOUNT_PREFIX_SALT = 0x300000, PREFIXED_PHONE_SALT, DATE_SALT, POSSIBLE_DATE_SALT };
+enum { AMOUNT_PREFIX_SALT = 0x300000, PREFIXED_PHONE_SALT, DATE_SALT, POSSIBLE_DATE_SALT, UNPREFIXED_SALT };
 
 typedef struct {
     const Word *integer_stop, *stop;
@@ -61,6 +61,13 @@ bool has_value(const Word *word, unsigned minimum, unsigned maximum);
 bool is_listed(const char *list, const uint32_t *characters, size_t length);
 /* Concatenates the words. Returns false if they have more than MAX_LENGTH characters. */
 bool copy_characters(const Word *first, const Word *stop, Characters *output);
+
+/* The seed of the possible key of a number without its prefix: padding zeros, or a calling code without "+". */
+uint64_t hash_unprefixed_seed(void);
+/* Returns the number of zeros that start `length` digits. */
+size_t count_leading_zeros(const uint32_t *digits, size_t length);
+/* Adds that key for `length` digits without their leading zeros, unless too few remain. */
+void add_unpadded_key(const uint32_t *digits, size_t length, Alternatives *keys);
 
 /* Returns whether `separator` precedes `word`, with a digit on each side. */
 static inline bool continues_digits(const Word *word, uint32_t separator) {

@@ -92,6 +92,21 @@ void add_stored_phone_keys(const Word *first, const Word *stop, Alternatives *ke
     add_alternative(keys, is_shared ? append_national_number(hash_plus_seed(), &number) : hash_domestic_number(&number));
 }
 
+/* Spreadsheets and mobile networks omit the "+". Other lengths are left to accounts, cards and times in milliseconds.
+ * The zones 1 and 7, whose calling codes have one digit, have national numbers of one length. */
+static bool read_unprefixed_number(const Word *first, const Word *stop, PhoneNumber *number) {
+    if (!copy_digits(first, stop, &number->digits)) return false;
+    size_t length = number->digits.length;
+    return length > MIN_PHONE_DIGITS && length < MAX_PHONE_DIGITS - 2 && split_number(number, 0) &&
+           (number->code_end > number->code + 1 || length == 1 + ZONE_7_DIGITS);
+}
+
+void add_unprefixed_phone_key(const Word *first, const Word *stop, Alternatives *keys) {
+    PhoneNumber number;
+    if (read_unprefixed_number(first, stop, &number))
+        add_alternative(keys, append_national_number(hash_unprefixed_seed(), &number));
+}
+
 static void add_spellings(const PhoneNumber *number, Alternatives *keys) {
     add_alternative(keys, append_subscriber(hash_calling_code("", number), number));
     add_alternative(keys, hash_domestic_number(number));
@@ -126,11 +141,13 @@ void add_possible_phone_keys(const Word *first, const Word *stop, Alternatives *
         add_alternative(keys, hash_characters(hash_00_seed(), digits + has_zero, length - has_zero));
         add_alternative(keys, hash_characters(hash_plus_seed(), digits + has_zero, length - has_zero));
     }
-    if (digits[0] == '8' && length == 1 + ZONE_7_DIGITS)
+    if (digits[0] == '8' && length == 1 + ZONE_7_DIGITS) {
         add_alternative(keys, hash_characters(hash_00_seed(), digits + 1, ZONE_7_DIGITS));
-    /* A spreadsheet also drops the "+". The lengths of card numbers are left out. */
-    if (length > MIN_PHONE_DIGITS && length < MAX_PHONE_DIGITS - 2 && split_number(&number, 0)) {
+        add_unpadded_key(digits + 1, ZONE_7_DIGITS, keys);
+    }
+    if (read_unprefixed_number(first, stop, &number)) {
         add_alternative(keys, hash_domestic_number(&number));
+        add_alternative(keys, append_subscriber(HASH_SEED, &number));
         add_alternative(keys, append_national_number(hash_00_seed(), &number));
     }
 }

@@ -20,6 +20,8 @@ bool is_international_number(const Word *first, const Word *stop);
 
 /* Adds the keys that a document has for [first, stop), other than the hash of its characters. */
 void add_stored_phone_keys(const Word *first, const Word *stop, Alternatives *keys);
+/* Adds the possible key that a document has for digits that may be an international number without its "+". */
+void add_unprefixed_phone_key(const Word *first, const Word *stop, Alternatives *keys);
 /* Adds the keys that a search looks up for it. */
 void add_phone_keys(const Word *first, const Word *stop, Alternatives *keys);
 void add_possible_phone_keys(const Word *first, const Word *stop, Alternatives *keys);

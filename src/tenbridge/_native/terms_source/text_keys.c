@@ -16,6 +16,27 @@ static inline void emit_key(const Output *output, uint64_t hash, const Word *fir
     output->consume(output->context, (WordKey){hash, first - output->words, stop - output->words});
 }
 
+static void emit_keys(const Output *output, const Alternatives *keys, const Word *first, const Word *stop) {
+    for (size_t i = 0; i < keys->count; i++) emit_key(output, keys->hashes[i], first, stop);
+}
+
+/* A query cannot know how many zeros pad a stored number. [first, stop) are the words of `digits`. */
+static void emit_padded_number(const Output *output, const uint32_t *digits, size_t length, const Word *first,
+                               const Word *stop) {
+    if (length < MIN_LENGTH || *digits != '0') return;
+    Alternatives keys = {0};
+    add_unpadded_key(digits, length, &keys);
+    emit_keys(output, &keys, first, stop);
+}
+
+/* The zeros that start a date or a later group of a number are no padding. */
+static void emit_padded_run(const Output *output, const Word *first, const Word *stop, JoinedWords run) {
+    Characters digits;
+    if (first->characters[0] == '0' && run.digit_count == run.length && !(first->joint && first[-1].digit_count) &&
+        !is_numeric_date(first) && copy_characters(first, stop, &digits))
+        emit_padded_number(output, digits.values, digits.length, first, stop);
+}
+
 /* "ACC12345678" and "12345678EUR" also contain the number 12345678, and "EUR950" contains 950. */
 static void emit_embedded_numbers(const Output *output, const Word *word) {
     if (word->digit_count == word->length) return;
@@ -25,6 +46,7 @@ static void emit_embedded_numbers(const Output *output, const Word *word) {
         if (index < word->length && is_ascii_digit(word->characters[index])) continue;
         if (index - start >= min_length)
             emit_key(output, hash_characters(HASH_SEED, word->characters + start, index - start), word, word + 1);
+        emit_padded_number(output, word->characters + start, index - start, word, word + 1);
         start = index + 1;
     }
 }
@@ -35,11 +57,12 @@ static void emit_alternatives(const Output *output, AlternativesFunction add_key
     Alternatives keys;
     keys.count = 0;
     add_keys(first, stop, &keys);
-    for (size_t i = 0; i < keys.count; i++) emit_key(output, keys.hashes[i], first, stop);
+    emit_keys(output, &keys, first, stop);
 }
 
 static inline void emit_phone_number(const Output *output, const Word *first, const Word *stop) {
     if (follows_plus(first) || starts_with_00(first)) emit_alternatives(output, add_stored_phone_keys, first, stop);
+    else if (stop == first + 1) emit_alternatives(output, add_unprefixed_phone_key, first, stop);
 }
 
 static void emit_date(const Output *output, const Word *first) {
@@ -47,7 +70,7 @@ static void emit_date(const Output *output, const Word *first) {
     if (!read_date(first, &date)) return;
     Alternatives keys = {0};
     add_stored_date_keys(&date, &keys);
-    for (size_t i = 0; i < keys.count; i++) emit_key(output, keys.hashes[i], first, date.stop);
+    emit_keys(output, &keys, first, date.stop);
 }
 
 static void emit_amount(const Output *output, const Word *first) {
@@ -95,12 +118,14 @@ static void emit_runs(const Output *output, const Word *first, JoinedWords run) 
         if (!is_identifier(run) || is_inside_amount(word + 1)) continue;
         emit_key(output, run.hash, first, word + 1);
         emit_phone_number(output, first, word + 1);
+        emit_padded_run(output, first, word + 1, run);
     }
 }
 
 static void emit_number_keys(const Output *output, const Word *word) {
     emit_embedded_numbers(output, word);
     emit_phone_number(output, word, word + 1);
+    if (word->digit_count == word->length) emit_padded_number(output, word->characters, word->length, word, word + 1);
     /* Letters may be attached to the first group: "No1234 5678". */
     size_t count = word->digit_count;
     if (count >= MIN_ATTACHED_GROUP_DIGITS && count < word->length && count_trailing_digits(word) == count)
