@@ -1,4 +1,4 @@
-"""Valid searches that are refused."""
+"""Valid searches that are refused, or that misread a spelling."""
 
 import random
 from concurrent.futures import ThreadPoolExecutor
@@ -10,6 +10,7 @@ from tenbridge.terms.scan import MAX_READ_COUNT
 from tests.known_issues.support import SETTINGS, SINGLE_NODE, KnownIssueError, detect_known_issue
 from tests.process.support import Gateway, put_texts, repeat_in_background
 from tests.terms.support import matches_term
+from tests.terms.test_readings import MISS, classify_term
 
 
 @pytest.mark.xfail(reason="a search first indexes all pending rows", raises=KnownIssueError, strict=False)
@@ -45,3 +46,21 @@ def test_phrase_with_more_candidates_than_the_read_limit_is_answered(start_clust
 @pytest.mark.xfail(reason="`9 500` may be two numbers", raises=AssertionError, strict=True)
 def test_amount_does_not_match_the_last_group_of_a_larger_one():
     assert not matches_term("$500", "a transfer of 9 500")
+
+
+@pytest.mark.xfail(reason="no key or possible key joins these spellings", raises=AssertionError, strict=True)
+@pytest.mark.parametrize(
+    ("term", "text"),
+    [
+        ("Smith-Jones", "SmithJones"),
+        ("Nordvik SA", "Nordvik S. A."),
+        ("ODWYER", "O\u00b4Dwyer"),
+        ("+54 9 11 2345-6789", "011 15-2345-6789"),
+        ("+375 29 491-19-11", "80294911911"),
+        ("6581234567", "8123 4567"),
+        ("+44 7700 900123", "+44 7700 900123x12"),
+        ("31926819", "60161331926819"),
+    ],
+)
+def test_other_spelling_is_a_hit_or_a_possible_match(term, text):
+    assert classify_term(term, text) != MISS

@@ -172,7 +172,7 @@ def test_oversized_record_raises_the_limit_error(loader):
 
 @pytest.mark.parametrize(
     "metadata",
-    [{"private": True}, {"private": "true"}, {"private": 1}, {"Private": " Yes"}, {"private": 1.0}],
+    [*({"private": value} for value in (True, "true", 1, 1.0, [False, "true"])), {"Private": " Yes"}],
 )
 def test_true_flag_in_metadata_is_refused(loader, metadata):
     with pytest.raises(InvalidRequestError, match="private=true"):

@@ -82,7 +82,10 @@ def measure_document_bytes(document: Document) -> int:
 
 def _check_misplaced_flag(metadata: dict[str, Any]) -> None:
     for name, value in metadata.items():
-        if name.strip().lower() == "private" and str(value).strip().lower() in _TRUE_SPELLINGS:
+        if name.strip().lower() != "private":
+            continue
+        flags = value if isinstance(value, list) else [value]
+        if any(str(flag).strip().lower() in _TRUE_SPELLINGS for flag in flags):
             raise InvalidRequestError(
                 f"metadata.{name}={value!r} does not make a document private; set private=true beside "
                 "metadata, or private=false to share the document"
