@@ -78,7 +78,9 @@ def encode_item_ranges(value_ranges: bytes) -> bytes:
     """Match rows whose field is a text such as "aml, fraud" that lists one of the texts of `value_ranges`."""
     ranges = np.frombuffer(value_ranges, np.uint64).reshape(-1, 3)
     ranges = ranges[ranges[:, 0] & np.uint64(_KIND_MASK) == _STRING_KIND]
-    return (ranges | np.array([_ARRAY_KIND, _SPELLING_MASK, _SPELLING_MASK], np.uint64)).tobytes()
+    ranges[:, 0] = ranges[:, 0] & ~np.uint64(_KIND_MASK) | np.uint64(_ARRAY_KIND)
+    ranges[:, 1:] |= np.uint64(_SPELLING_MASK)
+    return ranges.tobytes()
 
 
 def encode_field_ranges(field_name: str) -> bytes:
