@@ -76,8 +76,8 @@ def encode_spelling_ranges(field_name: str, values: Sequence[Scalar]) -> bytes:
 
 def encode_item_ranges(value_ranges: bytes) -> bytes:
     """Match rows whose field is a text such as "aml, fraud" that lists one of the texts of `value_ranges`."""
-    ranges = np.frombuffer(value_ranges, np.uint64).reshape(-1, 3)
-    ranges = ranges[ranges[:, 0] & np.uint64(_KIND_MASK) == _STRING_KIND]
+    all_ranges = np.frombuffer(value_ranges, np.uint64).reshape(-1, 3)
+    ranges: np.ndarray = all_ranges[all_ranges[:, 0] & np.uint64(_KIND_MASK) == _STRING_KIND]
     ranges[:, 0] = ranges[:, 0] & ~np.uint64(_KIND_MASK) | np.uint64(_ARRAY_KIND)
     ranges[:, 1:] |= np.uint64(_SPELLING_MASK)
     return ranges.tobytes()

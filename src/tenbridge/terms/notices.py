@@ -109,7 +109,7 @@ def explain_possible_matches(
         for term in request.terms or ()
     ]
     causes += [
-        f"may match the filter on the field {reprlib.repr(field_name)} in another type, or as a list. "
+        f"may match if a value for the field {reprlib.repr(field_name)} had another type, or were a list. "
         'The number 8 does not match the text "8", and a text such as "aml, fraud" is one value, '
         "both in a filter and in a document."
         for field_name, _ in list_conditions(request)
