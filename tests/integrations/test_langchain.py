@@ -35,7 +35,7 @@ def test_documents_carry_version_and_coverage(cluster):
 )
 def test_list_or_operator_in_a_filter_value_raises(cluster, value):
     retriever = TenbridgeRetriever(client=cluster.create_client(), search_kwargs={"timeout_ms": 10_000})
-    with pytest.raises(InvalidRequestError, match="At site-00, a further document would match"):
+    with pytest.raises(InvalidRequestError, match="At site-00, a further document may match"):
         retriever.invoke("mule", filter={"site": "site-00", "coverage": value})
 
 
