@@ -68,7 +68,7 @@ def list_models(connection: Connection, as_json: JsonFlag = False) -> None:
             _describe_origin(model),
             f"{model.encoder.get('type')}/{model.dimension}",
             model.sha256[:_DIGEST_PREFIX_LENGTH],
-            model.rejection_reason or " ".join(f"{key}={value:g}" for key, value in model.evaluation.items()),
+            model.rejection_reason or " ".join(map(_format_measure, model.evaluation.items())),
         )
         for model in listing.models
     ]
@@ -163,6 +163,12 @@ def _wait_for_activation(coordinator: "CoordinatorClient", version: int, timeout
     )
     coordinator.wait_for_version(version, timeout_s)
     print_diagnostic(f"Version {version} is active.")
+
+
+def _format_measure(measure: tuple[str, float]) -> str:
+    """A version number can have 13 digits, of which the format `g` keeps six."""
+    name, value = measure
+    return f"{name}={value:.0f}" if value % 1 == 0 else f"{name}={value:g}"
 
 
 def _describe_origin(model: "ModelInfo") -> str:
