@@ -1,4 +1,7 @@
-"""A shard's answers to the lookups of `protocol.load_lookups`."""
+"""A shard's answers to the lookups of `protocol.load_lookups`.
+
+A load shares a row if it finds no private predecessor, so a shard that awaits its recovery does not answer.
+"""
 
 import asyncio
 
@@ -33,11 +36,13 @@ class LoadLookupService:
     async def _count_private_documents(self, caller: Identity, shard: int) -> int:
         replica = self._shards.get_replica(shard)
         await replica.log.confirm_read()
+        replica.require_writable()
         return replica.rows.live_count - replica.shared_rows.live_count
 
     async def _list_file_documents(self, caller: Identity, request: FileListRequest) -> FileListReply:
         replica = self._shards.get_replica(request.shard)
         await replica.log.confirm_read()
+        replica.require_writable()
         view = replica.terms.get_view()
         if not view.is_searchable:
             raise OverloadedError(f"shard={request.shard} is indexing {view.pending_row_count} rows")

@@ -1,4 +1,8 @@
-"""Lookups of many ids at once. Each sees every write that was acknowledged before it."""
+"""Lookups of many ids at once. Each sees every write that was acknowledged before it.
+
+A client plans its writes by the absence of chunk ids and padded ids, so a shard that awaits its recovery
+refuses those lookups. It still returns documents by id, which an operator may need to save before a discard.
+"""
 
 import asyncio
 from concurrent.futures import ThreadPoolExecutor
@@ -36,7 +40,7 @@ class DocumentLookupService:
 
     async def find_chunk_ids(self, shard: int, parent_ids: list[str]) -> list[str]:
         """Return the shard's live ids that consist of one of `parent_ids`, `#` and digits."""
-        store = await self._get_current_store(shard)
+        store = await self._get_complete_store(shard)
         index = self._indexes.setdefault(store, ChunkIndex())
         return await asyncio.wrap_future(self._executor.submit(index.find_ids, store.rows, parent_ids))
 
@@ -44,7 +48,7 @@ class DocumentLookupService:
         return await self.find_chunk_ids(request.shard, request.ids)
 
     async def _find_padded_ids(self, caller: Identity, request: LookupRequest) -> list[str]:
-        store = await self._get_current_store(request.shard)
+        store = await self._get_complete_store(request.shard)
         index = self._padding_indexes.setdefault(store, PaddingIndex())
         return await asyncio.wrap_future(self._executor.submit(index.find_ids, store.rows, request.ids))
 
@@ -61,6 +65,11 @@ class DocumentLookupService:
         replica = self._shards.get_replica(shard)
         await replica.log.confirm_read()
         return replica.state.store
+
+    async def _get_complete_store(self, shard: int) -> DocumentStore:
+        store = await self._get_current_store(shard)
+        self._shards.get_replica(shard).require_writable()
+        return store
 
 
 def _read_first_documents(reader: DocumentReader, rows: list[int]) -> list[Document]:
