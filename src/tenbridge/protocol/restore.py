@@ -110,10 +110,19 @@ class ImportRequest(Struct, frozen=True):
     idempotency_keys: list[bytes] = []
 
 
+class RelinkRequest(Struct, frozen=True):
+    """The caller's shard holds an `ID#N` of each record with one of these `hash_document_id` values."""
+
+    shard: int
+    digests: list[bytes]
+
+
 # Served by the shard's leader. Returns the shard's state after the request's action.
 UPDATE_RECOVERY = Method("update_recovery", RecoveryRequest, ShardReport, Caller.OWN_GATEWAY)
 # Served by the shard's leader. Returns the number of documents that it has saved.
 IMPORT_ENTRIES = Method("import_entries", ImportRequest, int, Caller.OWN_GATEWAY, bulk=True)
+# Served by the shard's leader, also while that shard refuses client writes.
+RELINK_CHUNKS = Method("relink_chunks", RelinkRequest, Empty, Caller.OWN_NODE)
 # Returns the shards that the callee leads and whose import is unfinished.
 LIST_RESTORING_SHARDS = Method("list_restoring_shards", Empty, list[int], Caller.OWN_NODE)
 

@@ -2,6 +2,7 @@
 
 import secrets
 from abc import ABC, abstractmethod
+from collections.abc import Iterator
 
 import numpy as np
 from numpy.typing import NDArray
@@ -107,6 +108,17 @@ class PaddingIndex(_ParentIndex):
             if (parent_id := self._get_parent_id(id_bytes[bounds[index] : bounds[index + 1]].decode()))
         }
         return _hash_ids(list(parent_ids.values())), np.fromiter(parent_ids, np.int64)
+
+
+def scan_parent_ids(snapshot: RowSnapshot) -> Iterator[str]:
+    """Yield the `ID` of each live `ID#N`, possibly several times. Blocks."""
+    for start in range(0, snapshot.row_count, _BLOCK_ROWS):
+        stop = min(start + _BLOCK_ROWS, snapshot.row_count)
+        offsets = snapshot.id_offsets[start : stop + 1].astype(np.int64)
+        content, offsets = snapshot.id_bytes[offsets[0] : offsets[-1]], offsets - offsets[0]
+        rows = start + np.flatnonzero(_find_last_separators(content, offsets, CHUNK_SEPARATOR) > offsets[:-1])
+        ids = (snapshot.get_id(row).decode() for row in rows[snapshot.get_live_mask(rows)].tolist())
+        yield from dict.fromkeys(filter(None, map(get_parent_id, ids)))
 
 
 def _find_last_separators(

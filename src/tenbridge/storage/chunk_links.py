@@ -6,26 +6,29 @@ legacy chunks only for the ids that the write's shard reports as linked:
 - A put of a legacy chunk first links its parent id, permanently.
 - Upgraded and restored rows have no links. The write that replaces such a row links its id until the gateway
   has deleted the chunks, so a retry after a failure still finds them.
+- A shard that returns to an earlier state can hold chunks again that a record's write has deleted. Before it
+  accepts writes, it links their parent ids until their next write.
 """
 
 from tenbridge.protocol.documents import hash_document_id
-from tenbridge.storage.commands import LinkChunksCommand, UnlinkChunksCommand
+from tenbridge.storage.commands import LinkChunksCommand, RelinkChunksCommand, UnlinkChunksCommand
 from tenbridge.storage.document_store import DocumentStore
 
 _LINK = b"X"  # digest of an id -> _PERMANENT or _PENDING
 _PERMANENT, _PENDING = b"1", b"0"
 
+LinkCommand = LinkChunksCommand | RelinkChunksCommand | UnlinkChunksCommand
 
-def apply_link_command(store: DocumentStore, command: LinkChunksCommand | UnlinkChunksCommand) -> None:
+
+def apply_link_command(store: DocumentStore, command: LinkCommand) -> None:
     keys = [_LINK + digest for digest in command.digests]
-    if isinstance(command, LinkChunksCommand):
+    link = None
+    if not isinstance(command, UnlinkChunksCommand):
         store.write_value("has_chunk_links", True)
-        for key in keys:
-            store.write_entry(key, _PERMANENT)
-    else:
-        for key, link in zip(keys, store.read_entries(keys), strict=True):
-            if link == _PENDING:
-                store.write_entry(key, None)
+        link = _PERMANENT if isinstance(command, LinkChunksCommand) else _PENDING
+    for key, stored_link in zip(keys, store.read_entries(keys), strict=True):
+        if stored_link not in (_PERMANENT, link):
+            store.write_entry(key, link)
 
 
 def add_record_rows(store: DocumentStore, row_count: int) -> None:

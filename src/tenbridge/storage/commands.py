@@ -87,6 +87,12 @@ class UnlinkChunksCommand(BaseCommand, tag=65):
     digests: list[bytes]
 
 
+class RelinkChunksCommand(BaseCommand, tag=66):
+    """A loss of data may have revived legacy chunks of these records. `UnlinkChunksCommand` undoes this."""
+
+    digests: list[bytes]
+
+
 class AddPairsCommand(BaseCommand, tag=3):
     key: bytes
     pairs: list[TrainingPair]
@@ -327,6 +333,7 @@ Command = (
     | DeleteRecordRowsCommand
     | LinkChunksCommand
     | UnlinkChunksCommand
+    | RelinkChunksCommand
     | StoreFeaturesCommand
     | RestoreDocumentsCommand
     | RestoreOriginsCommand

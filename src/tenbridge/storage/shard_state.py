@@ -25,7 +25,7 @@ from tenbridge.rollout.witness import WitnessState
 from tenbridge.storage.access_requests import AccessRequestStore
 from tenbridge.storage.access_state import AccessState
 from tenbridge.storage.cases import get_case_id, get_document_case_id
-from tenbridge.storage.chunk_links import apply_link_command
+from tenbridge.storage.chunk_links import LinkCommand, apply_link_command
 from tenbridge.storage.commands import (
     AbandonVersionsCommand,
     AddAccessRequestCommand,
@@ -48,7 +48,6 @@ from tenbridge.storage.commands import (
     FinishWitnessRepairCommand,
     ImportEntriesCommand,
     ImportTrainingCommand,
-    LinkChunksCommand,
     PutCommand,
     PutKeepingFlagsCommand,
     PutRecordsCommand,
@@ -63,7 +62,6 @@ from tenbridge.storage.commands import (
     StartTermCommand,
     StoreFeaturesCommand,
     StoreManifestCommand,
-    UnlinkChunksCommand,
     decode_command,
 )
 from tenbridge.storage.database import DatabaseDirectory, translate_errors
@@ -88,8 +86,8 @@ KeyedCommand = PutCommand | DeleteCommand | DeleteRowsCommand | AddPairsCommand
 def create_expired_key_error() -> ConflictError:
     """Such a request is a late retry, which must not apply, or a new write, which must not be dropped."""
     return ConflictError(
-        "this request was sent with the same Idempotency-Key over an hour ago, and applying it now could "
-        "undo later writes; send a new key to apply it again"
+        "this request was sent with the same Idempotency-Key over an hour ago or before a restore, and "
+        "applying it now could undo later writes; send a new key to apply it again"
     )
 
 
@@ -178,7 +176,7 @@ class ShardState:
                 self.term_history.start_term(command.leader_id)
             elif isinstance(command, RecordLossCommand):
                 self.store.record_loss(term)
-            elif isinstance(command, LinkChunksCommand | UnlinkChunksCommand):
+            elif isinstance(command, LinkCommand):
                 apply_link_command(self.store, command)
             elif isinstance(command, StoreFeaturesCommand):
                 self.store.write_features(command.rows, {command.backbone_id: command.features})

@@ -24,6 +24,19 @@ def shorten_key_epochs():
     service.KEY_EPOCH_S = 0.3
 
 
+def delay_parent_scan():
+    """Listing a shard's legacy chunks outlasts one attempt to end its recovery, as with millions of them."""
+    from tenbridge.node.documents import restore, revived_chunks
+
+    scan_parent_ids = revived_chunks.scan_parent_ids
+
+    def scan_slowly(snapshot):
+        time.sleep(restore.CALL_TIMEOUT_S + 1)
+        return scan_parent_ids(snapshot)
+
+    revived_chunks.scan_parent_ids = scan_slowly
+
+
 def retain_readers():
     """Keep every reader alive, as a reference cycle does until it is collected."""
     from tenbridge.storage.document_store import DocumentStore

@@ -9,6 +9,7 @@ import secrets
 import msgspec
 
 from tenbridge.errors import ConflictError
+from tenbridge.node.documents.revived_chunks import RevivedChunkService
 from tenbridge.node.documents.service import DocumentService
 from tenbridge.node.state.data_loss import DataLossGuard
 from tenbridge.node.state.rollout import SiteControl
@@ -60,15 +61,16 @@ class RestoreService:
         self._control = control
         self._documents = documents
         self._loss_guard = loss_guard
+        self._revived_chunks = RevivedChunkService(network, shards, tasks)
         network.register(UPDATE_RECOVERY, self._update_recovery)
         network.register(IMPORT_ENTRIES, self._import_entries)
         network.register(RESTORE_POLICY, self._restore_policy)
         network.register(CONFIRM_OPEN_SITE, self._confirm_open_site)
         network.register(LIST_RESTORING_SHARDS, self._list_restoring_shards)
         tasks.run_periodically(
-            self._handle_reopening,
+            self._advance_recoveries,
             CHECK_INTERVAL_S,
-            "end the recoveries of a reopened site",
+            "advance the recoveries of lost shards",
             shards.create_change_event(),
             retry_s=RETRY_INTERVAL_S,
         )
@@ -90,6 +92,8 @@ class RestoreService:
                 await self._control.update_shard_record(replica)
                 # The shard also lacks the deletes that followed the backup.
                 await self._loss_guard.close_site(CLOSURE_REASON)
+            elif replica.state.recovery.refuses_writes:
+                await self._revived_chunks.link_parent_records(replica)
             command = ChangeRecoveryCommand(request.action, request.backup.backup_id, request.if_revision)
             # After a reopening, no replica may serve the state from before the import.
             await replica.commit_command(command, barrier=request.action in ("finish", "keep"))
@@ -154,8 +158,14 @@ class RestoreService:
         replicas = self._shards.replicas.values()
         return [each for each in replicas if each.log.is_leader and each.state.recovery.refuses_writes]
 
-    async def _handle_reopening(self) -> None:
-        if not self._shards.policy.closed_reason:
+    async def _advance_recoveries(self) -> None:
+        if self._shards.policy.closed_reason:
+            # A reopening returns before the recoveries end, so their links must precede it.
+            replicas = [
+                each for each in self._list_blocked_leaders() if not each.state.recovery.state.is_restoring
+            ]
+            await asyncio.gather(*map(self._revived_chunks.link_parent_records, replicas))
+        else:
             async with asyncio.timeout(CALL_TIMEOUT_S):
                 shards = [replica.shard for replica in self._list_blocked_leaders()]
                 await asyncio.gather(*map(self._accept_reopened_state, shards))
@@ -170,6 +180,7 @@ class RestoreService:
             # The reopening did not reach this leader, and an incomplete shard would give wrong answers.
             await self._loss_guard.close_site(CLOSURE_REASON)
         else:
+            await self._revived_chunks.link_parent_records(replica)
             await replica.commit_command(ChangeRecoveryCommand("accept", "", revision))
 
 

@@ -1,0 +1,65 @@
+"""Links the records whose legacy chunks `ID#N` a recovering shard holds. See `storage/chunk_links.py`.
+
+The shard may have returned to a state before the write of `ID` that deleted those chunks. That record's shard
+may be intact, and would then not look for them when the operator repeats the write.
+"""
+
+import asyncio
+from collections import defaultdict
+
+from tenbridge.node.state.shards import LocalShards, ShardReplica
+from tenbridge.protocol.documents import compute_digest_shard, hash_document_id
+from tenbridge.protocol.method import Empty, Identity
+from tenbridge.protocol.restore import RELINK_CHUNKS, RelinkRequest
+from tenbridge.service import TaskSet
+from tenbridge.storage.chunk_index import scan_parent_ids
+from tenbridge.storage.commands import RelinkChunksCommand
+from tenbridge.storage.rows import RowSnapshot
+from tenbridge.transport.network import Network
+
+CALL_TIMEOUT_S = 30.0
+LINKS_PER_ENTRY = 2_048
+
+
+class RevivedChunkService:
+    def __init__(self, network: Network, shards: LocalShards, tasks: TaskSet) -> None:
+        self._site = network.get_site(network.identity.site)
+        self._shards = shards
+        self._tasks = tasks
+        # shard -> the state that its last task links the records of, and that task
+        self._jobs: dict[int, tuple[tuple[str, int, int], asyncio.Task[None]]] = {}
+        network.register(RELINK_CHUNKS, self._relink_chunks)
+
+    async def link_parent_records(self, replica: ShardReplica) -> None:
+        """Millions of chunks take longer than the caller's timeout, so a retry joins the earlier attempt."""
+        # A further closure can mean that another shard has lost its links.
+        state = replica.state.recovery.revision, replica.rows.row_count, self._shards.policy.closure_revision
+        job_state, task = self._jobs.get(replica.shard, (None, None))
+        if task is None or job_state != state or (task.done() and task.exception()):
+            task = self._tasks.spawn(self._send_links(replica.rows), "link the records of revived chunks")
+            self._jobs[replica.shard] = state, task
+        await asyncio.shield(task)
+
+    async def _send_links(self, snapshot: RowSnapshot) -> None:
+        digests = await asyncio.to_thread(_group_parent_digests, snapshot, self._shards.shard_count)
+        await asyncio.gather(*map(self._send_shard_links, digests, digests.values()))
+
+    async def _send_shard_links(self, shard: int, digests: list[bytes]) -> None:
+        for start in range(0, len(digests), LINKS_PER_ENTRY):
+            request = RelinkRequest(shard, digests[start : start + LINKS_PER_ENTRY])
+            await self._site.call_leader(shard, RELINK_CHUNKS, request, CALL_TIMEOUT_S)
+
+    async def _relink_chunks(self, caller: Identity, request: RelinkRequest) -> Empty:
+        replica = self._shards.get_replica(request.shard)
+        replica.require_leadership()
+        replica.require_recorded_losses()
+        await replica.commit_command(RelinkChunksCommand(request.digests))
+        return Empty()
+
+
+def _group_parent_digests(snapshot: RowSnapshot, shard_count: int) -> dict[int, list[bytes]]:
+    digests_by_shard = defaultdict(list)
+    for parent_id in scan_parent_ids(snapshot):
+        digest = hash_document_id(parent_id.encode())
+        digests_by_shard[compute_digest_shard(digest, shard_count)].append(digest)
+    return digests_by_shard
