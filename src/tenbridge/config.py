@@ -41,6 +41,9 @@ class Settings(Section, kw_only=True, frozen=True):
     round_timeout_s: Seconds = 1_800
     first_round_document_count: Annotated[int, Meta(ge=0)] = 5_000
     min_round_participants: Annotated[int, Meta(ge=1)] = 1
+    # From this many members on, a word reaches a model only if three sites hold it. Too few ordinary words of
+    # a smaller consortium do so: three members lose about 0.05 nDCG@10 (journal/names-in-models.md).
+    vocabulary_member_count: Annotated[int, Meta(ge=3)] = 7
     release_gate_tolerance: Annotated[float, Meta(ge=0, le=1)] = 0.1
     # Unless it is set, each round chooses the weight on held-out pairs.
     lexical_weight: Annotated[float, Meta(ge=0, le=MAX_LEXICAL_WEIGHT)] | None = None

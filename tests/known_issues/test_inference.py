@@ -74,12 +74,17 @@ def test_term_hashes_do_not_reveal_a_name():
         assert [name for name in NAMES if compute_hashes(name) <= sent_hashes] != ["lopez"]
 
 
-@pytest.mark.xfail(reason="only listed names are removed", raises=KnownIssueError, strict=True)
+@pytest.mark.xfail(reason="the vocabulary does not cover every name", raises=KnownIssueError, strict=True)
+@pytest.mark.parametrize(
+    "site_texts",
+    [["lopez payslips", "cash", "wire"], ["maria lopez", "ana lopez", "jon lopez", *["maria cash"] * 7]],
+    ids=["small consortium", "words of three sites"],
+)
 @run_in_event_loop
-async def test_published_model_does_not_reveal_a_frequent_name(tmp_path):
-    async with start_consortium(tmp_path, 3) as consortium:
-        for node, text in zip(consortium.list_nodes(), ["lopez payslips", "cash", "wire"], strict=True):
-            node.sample = SiteSample([], [text] * 10)
+async def test_published_model_does_not_reveal_a_frequent_name(tmp_path, site_texts):
+    async with start_consortium(tmp_path, len(site_texts)) as consortium:
+        for index, (node, text) in enumerate(zip(consortium.list_nodes(), site_texts, strict=True)):
+            node.sample = SiteSample([], [text] * (1 if index else 10))
         outcome = await consortium.run_round()
         lexical = load_encoder(consortium.models.get_path(outcome.sha256)).lexical
     scores = lexical.score_texts([" ".join(NAMES)], NAMES)[0]

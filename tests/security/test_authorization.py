@@ -112,7 +112,8 @@ NODE_METHODS = {
     """,
     "coordinator": """
         abandon_versions finish_witness_repair
-        get_site_progress run_round_step read_masked_update end_round fence_versions ping_node forward_call
+        get_site_progress run_round_step read_masked_update store_vocabulary
+        end_round fence_versions ping_node forward_call
         reserve_number store_model read_witness adopt_record read_model
     """,
 }

@@ -11,7 +11,7 @@ from collections import Counter, defaultdict
 from functools import partial
 
 from tenbridge.errors import NotFoundError, TenbridgeError
-from tenbridge.protocol.training import RevealedShares, SumKind, TrainStep
+from tenbridge.protocol.training import MODEL_SUM_KINDS, RevealedShares, SumKind, TrainStep
 from tenbridge.training.coordinator_round import Phase
 from tenbridge.training.errors import RoundFailedError
 from tests.training.support import SITES, ModelRound
@@ -31,10 +31,10 @@ class RoundSimulation:
         sites = SITES[: generator.randint(1, 7)]
         self.models = {
             kind: ModelRound(len(sites), timeout_s=self.timeout_s, seed=2 * seed + index, kind=kind)
-            for index, kind in enumerate(SumKind)
+            for index, kind in enumerate(MODEL_SUM_KINDS)
         }
         self.now = 0.0
-        self.failed_phases = dict.fromkeys(SumKind)
+        self.failed_phases = dict.fromkeys(MODEL_SUM_KINDS)
         self._loss_rate = generator.choice([0, 0.1, 0.4]) if has_faults else 0
         self._max_delay_s = generator.choice([0.01, 0.3, 3])
         self._events = []
@@ -54,7 +54,7 @@ class RoundSimulation:
 
     def run_round(self):
         """Record in `failed_phases` where each sum failed."""
-        kinds = list(SumKind)
+        kinds = list(MODEL_SUM_KINDS)
         for phase in list(Phase)[:-1]:
             failed_kinds = self._run_phase(phase, kinds)
             self.failed_phases |= dict.fromkeys(failed_kinds, phase)
@@ -118,7 +118,7 @@ class RoundSimulation:
         if self.now < self._pause_end_times[site]:
             return
         if self._nodes[site] is None and isinstance(step, TrainStep):
-            self._nodes[site] = {each: self._create_node(each, site) for each in SumKind}
+            self._nodes[site] = {each: self._create_node(each, site) for each in MODEL_SUM_KINDS}
         node = self._nodes[site] and self._nodes[site][kind]
         try:
             if node is None:

@@ -1,6 +1,6 @@
 import pytest
 
-from tenbridge.protocol.training import SumKind
+from tenbridge.protocol.training import MODEL_SUM_KINDS, SumKind
 from tenbridge.training.aggregation import MaskedSum
 from tenbridge.training.coordinator_round import CoordinatorRound, Phase
 from tenbridge.training.quorum import QuorumPolicy
@@ -11,7 +11,7 @@ SEEDS = range(200)
 
 def test_rounds_end_and_count_each_update_once():
     outcomes = [simulate_seed(seed, has_pairless_sites=False) for seed in SEEDS]
-    for kind in SumKind:
+    for kind in MODEL_SUM_KINDS:
         failed_phases = [outcome[kind] for outcome in outcomes]
         assert failed_phases.count(None) > len(SEEDS) / 3
         assert {Phase.TRAIN, Phase.SHARE, Phase.MASK} <= set(failed_phases)
@@ -19,7 +19,7 @@ def test_rounds_end_and_count_each_update_once():
 
 def test_sums_end_independently_when_sites_have_no_pairs():
     outcomes = [simulate_seed(seed) for seed in SEEDS]
-    for kind in SumKind:
+    for kind in MODEL_SUM_KINDS:
         failed_phases = [outcome[kind] for outcome in outcomes]
         assert failed_phases.count(None) > len(SEEDS) / 4
         assert {Phase.TRAIN, Phase.SHARE, Phase.MASK} <= set(failed_phases)

@@ -15,7 +15,14 @@ from tenbridge.encoder.loading import load_encoder
 from tenbridge.encoder.model_file import replace_lexical_model
 from tenbridge.errors import DeadlineExceededError, NotFoundError, UnavailableError
 from tenbridge.limits import TRANSFER_CHUNK_BYTES
-from tenbridge.protocol.training import READ_MASKED_UPDATE, RUN_ROUND_STEP, StepRequest, SumKind, TrainStep
+from tenbridge.protocol.training import (
+    MODEL_SUM_KINDS,
+    READ_MASKED_UPDATE,
+    RUN_ROUND_STEP,
+    StepRequest,
+    SumKind,
+    TrainStep,
+)
 from tenbridge.training import coordinator_round
 from tenbridge.training.coordinator_round import Phase
 from tenbridge.training.errors import RoundFailedError
@@ -395,7 +402,7 @@ async def test_round_unmasks_the_sums_of_one_set_of_sites(tmp_path, unmasked_sum
 
     async with start_consortium(tmp_path, 4) as consortium:
         outcome = await consortium.run_round(1, interrupt_two_sites)
-        assert sorted(unmasked_sums) == sorted((kind, outcome.contributors) for kind in SumKind)
+        assert sorted(unmasked_sums) == sorted((kind, outcome.contributors) for kind in MODEL_SUM_KINDS)
 
 
 @run_in_event_loop

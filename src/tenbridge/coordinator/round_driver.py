@@ -20,31 +20,36 @@ from tenbridge.protocol.training import (
     END_ROUND,
     READ_MASKED_UPDATE,
     RUN_ROUND_STEP,
+    STORE_VOCABULARY,
     EndRoundRequest,
     EvaluateStep,
     ReadUpdateRequest,
     SignedStatement,
     StepRequest,
     SumKind,
+    VocabularyRequest,
 )
 from tenbridge.storage.models import ModelStore
 from tenbridge.training.candidate import Candidate, create_candidate
 from tenbridge.training.coordinator_round import CoordinatorRound, Phase
 from tenbridge.training.errors import RoundFailedError, RoundProtocolError, StepUnavailableError
+from tenbridge.training.payload import PayloadLayout
 from tenbridge.training.quorum import QuorumPolicy
 from tenbridge.training.release_gate import RoundPlan, decide_release
 from tenbridge.training.statements import StatementVerifier
 from tenbridge.training.statistics import create_layouts
+from tenbridge.training.vocabulary_sum import create_vocabulary_layout, select_shared_cells
 from tenbridge.transport.network import Network
-from tenbridge.transport.peer import PING_TIMEOUT_S
+from tenbridge.transport.peer import PING_TIMEOUT_S, Peer
 
 logger = logging.getLogger(__name__)
 
 # Leaves the caller time to record the outcome within `round_timeout_s`.
 _TIMEOUT_SHARE = 0.95
-# Any node of a site can run these. The other phases need the secrets of the node that advertised keys.
-_FAILOVER_PHASES = (Phase.TRAIN, Phase.EVALUATE)
-# A node that answers may still be stalled. After this share of such a phase, a second one runs the step too.
+# The vocabulary's phases get this share of an attempt's time, and the other sums get what is then left.
+_VOCABULARY_TIME_SHARE = 0.5
+# A node that answers may still be stalled. After this share of a phase that any node can run, a second one
+# runs the step too.
 _TRAIN_HEDGE_SHARE = 1 / 3
 # Each download holds one payload in memory.
 _MAX_DOWNLOADS = 12
@@ -99,6 +104,14 @@ class _Attempt(Struct):
             self.running_sums,
             self.avoided_nodes.union(self.lost_nodes),
         )
+
+
+class _Vocabulary(Struct):
+    """The result of the vocabulary sum. The first of each site's `peers` holds its sample and the key."""
+
+    shared_cells: bytes
+    peers: dict[str, list[Peer]]
+    dropout_reasons: dict[str, str]
 
 
 async def execute_round(
@@ -159,19 +172,40 @@ async def _execute_attempt(
     round_number, base_sha256, reference = attempt.round_number, plan.base.model.sha256, plan.reference.model
     policy = QuorumPolicy(tuple(members), settings.min_round_participants)
     encoder = await asyncio.to_thread(load_encoder, models.get_path(base_sha256))
-    drivers = []
-    for kind, layout in (await asyncio.to_thread(create_layouts, encoder, len(members))).items():
+
+    def create_driver(
+        kind: SumKind,
+        layout: PayloadLayout,
+        start_time: float,
+        timeout_s: float,
+        vocabulary: _Vocabulary | None,
+    ) -> _PhaseDriver:
         verifier = StatementVerifier(round_number, kind, network.trust_store.verify_certificate)
         state = CoordinatorRound(
             base_sha256,
             layout,
             policy,
             verifier,
-            attempt.timeout_s,
-            attempt.start_time,
+            timeout_s,
+            start_time,
             splits_by_query=plan.splits_by_query,
+            has_vocabulary=vocabulary is not None,
         )
-        drivers.append(_PhaseDriver(state, network, members, attempt))
+        return _PhaseDriver(state, network, members, attempt, vocabulary)
+
+    start_time, timeout_s, vocabulary = attempt.start_time, attempt.timeout_s, None
+    if len(members) >= settings.vocabulary_member_count:
+        layout = create_vocabulary_layout(len(members))
+        driver = create_driver(
+            SumKind.VOCABULARY, layout, start_time, _VOCABULARY_TIME_SHARE * timeout_s, None
+        )
+        vocabulary = await _sum_vocabulary(driver, record_phase)
+        start_time = read_clock()
+        timeout_s -= start_time - attempt.start_time
+    layouts = await asyncio.to_thread(create_layouts, encoder, len(members))
+    drivers = [
+        create_driver(kind, layout, start_time, timeout_s, vocabulary) for kind, layout in layouts.items()
+    ]
     weights_driver = next(driver for driver in drivers if driver.state.kind is SumKind.WEIGHTS)
     for phase in list(Phase)[:-1]:
         drivers = await _run_phase(drivers, phase, record_phase)
@@ -223,6 +257,21 @@ async def _execute_attempt(
     )
 
 
+async def _sum_vocabulary(
+    driver: "_PhaseDriver", record_phase: Callable[[str, float], Awaitable[None]]
+) -> _Vocabulary:
+    """Another attempt may follow this unmasking: its sum has another key, so no difference can be taken."""
+    state = driver.state
+    await record_phase(str(SumKind.VOCABULARY), max(state.get_deadline(Phase.UNMASK) - read_clock(), 0.0))
+    for phase in list(Phase)[:-1]:
+        await driver.run_phase(phase)
+        if driver.failure_reason is not None:
+            raise RoundFailedError(f"the vocabulary was not summed: {driver.failure_reason}")
+    _, counters = await asyncio.to_thread(state.compute_aggregate)
+    shared_cells = await asyncio.to_thread(select_shared_cells, counters, state.masked_sum.layout.site_count)
+    return _Vocabulary(shared_cells, driver.peers, state.dropout_reasons)
+
+
 async def _run_phase(
     drivers: Sequence["_PhaseDriver"], phase: Phase, record_phase: Callable[[str, float], Awaitable[None]]
 ) -> list["_PhaseDriver"]:
@@ -256,19 +305,28 @@ class _PhaseDriver:
     """One task per site resends until it has a result, or until the state machine drops the site."""
 
     def __init__(
-        self, state: CoordinatorRound, network: Network, members: Sequence[str], attempt: _Attempt
+        self,
+        state: CoordinatorRound,
+        network: Network,
+        members: Sequence[str],
+        attempt: _Attempt,
+        vocabulary: _Vocabulary | None,
     ) -> None:
         self.state = state
         self._attempt = attempt
         self.failure_reason: str | None = None
         # The first peer of a site runs its steps.
-        self._peers = {
+        self.peers = {
             site: sorted(
                 network.get_site(site).peers,
                 key=lambda peer: (peer.name in attempt.avoided_nodes, not peer.is_connected),
             )
             for site in members
         }
+        self._vocabulary = vocabulary
+        if vocabulary is not None:
+            self.peers = {site: list(peers) for site, peers in vocabulary.peers.items()}
+            state.absence_reasons |= vocabulary.dropout_reasons
         self._first_trainers: dict[str, str] = {}
         self._initial_nodes: set[str] = set()
         self._download_slots = asyncio.Semaphore(_MAX_DOWNLOADS)
@@ -279,7 +337,7 @@ class _PhaseDriver:
         start_time = read_clock()
         state.start_phase(phase, start_time)
         self._first_trainers.clear()
-        self._initial_nodes = {peer.name for peers in self._peers.values() for peer in peers[:1]}
+        self._initial_nodes = {peer.name for peers in self.peers.values() for peer in peers[:1]}
         tasks = {site: asyncio.create_task(self._collect_result(site)) for site in state.awaited_sites}
         self._attempt.running_sums.append(state)
         try:
@@ -301,7 +359,7 @@ class _PhaseDriver:
             )
         finally:
             self._attempt.running_sums.remove(state)
-            self._attempt.lost_nodes |= {self._peers[site][0].name: site for site in state.interrupted_sites}
+            self._attempt.lost_nodes |= {self.peers[site][0].name: site for site in state.interrupted_sites}
             for task in tasks.values():
                 task.cancel()
 
@@ -310,14 +368,19 @@ class _PhaseDriver:
         request = StepRequest(
             state.number, state.kind, state.create_step(site), self._poll_interval_s, self._attempt.index
         )
-        start_time, peers = read_clock(), self._peers[site]
+        start_time, peers = read_clock(), self.peers[site]
         hedge_time = start_time + _TRAIN_HEDGE_SHARE * (state.get_deadline(phase) - start_time)
         try:
+            if phase is Phase.TRAIN and self._vocabulary is not None:
+                vocabulary = VocabularyRequest(
+                    state.number, self._attempt.index, self._vocabulary.shared_cells
+                )
+                await self._call_site(site, STORE_VOCABULARY, vocabulary)
             while True:
                 reply = await self._call_site(site, RUN_ROUND_STEP, request)
                 if (result := reply.result) is not None:
                     break
-                if phase in _FAILOVER_PHASES and (reply.is_disk_stalled or read_clock() > hedge_time):
+                if not state.needs_same_node and (reply.is_disk_stalled or read_clock() > hedge_time):
                     self._first_trainers.setdefault(site, peers[0].name)
                     peers[:2] = reversed(peers[:2])
             if phase is Phase.MASK and isinstance(result, SignedStatement):
@@ -345,8 +408,8 @@ class _PhaseDriver:
             await asyncio.to_thread(state.masked_sum.add_update, site, header, payload)
 
     async def _call_site(self, site: str, method: Method[RequestT, ReplyT], request: RequestT) -> ReplyT:
-        state, peers = self.state, self._peers[site]
-        may_fail_over = state.phase in _FAILOVER_PHASES
+        state, peers = self.state, self.peers[site]
+        may_fail_over = not state.needs_same_node
         timeout_s = state.reply_timeout_s / (3 if may_fail_over else 1)
         while True:
             try:

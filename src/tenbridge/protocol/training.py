@@ -13,6 +13,11 @@ class SumKind(StrEnum):
 
     WEIGHTS = "weights"
     STATISTICS = "statistics"
+    VOCABULARY = "vocabulary"
+
+
+# These pass through the phases together, after the vocabulary if the round has one.
+MODEL_SUM_KINDS = (SumKind.WEIGHTS, SumKind.STATISTICS)
 
 
 class Statement(Struct, frozen=True, tag=True):
@@ -35,7 +40,13 @@ class KeyAdvertisement(Statement, frozen=True):
     self_seed_digest: bytes
 
 
-AbstentionReason = Literal["opted out of training", "no training pairs", "no documents", "non-finite update"]
+AbstentionReason = Literal[
+    "opted out of training",
+    "no training pairs",
+    "no pairs with shared words",
+    "no documents",
+    "non-finite update",
+]
 
 
 class Abstention(Statement, frozen=True):
@@ -65,12 +76,16 @@ class SignedStatement(Struct, frozen=True, tag=True):
 
 
 class TrainStep(Struct, frozen=True, tag=True):
-    """Result: a signed `KeyAdvertisement` or `Abstention`. The site discards the round after `timeout_s`."""
+    """Result: a signed `KeyAdvertisement` or `Abstention`. The site discards the round after `timeout_s`.
+
+    With `has_vocabulary`, the node must have received STORE_VOCABULARY in this attempt.
+    """
 
     base_sha256: str
     site_count: int
     timeout_s: float
     splits_by_query: bool = False
+    has_vocabulary: bool = False
 
 
 class ShareStep(Struct, frozen=True, tag=True):
@@ -183,6 +198,14 @@ class UpdateChunk(Struct, frozen=True):
     content: bytes
 
 
+class VocabularyRequest(Struct, frozen=True):
+    """`shared_cells` is the result of `training.vocabulary_sum.select_shared_cells`."""
+
+    round: int
+    attempt: int
+    shared_cells: bytes
+
+
 class EndRoundRequest(Struct, frozen=True):
     round: int
 
@@ -191,4 +214,5 @@ RUN_ROUND_STEP = Method("run_round_step", StepRequest, StepReply, Caller.COORDIN
 READ_MASKED_UPDATE = Method(
     "read_masked_update", ReadUpdateRequest, UpdateChunk, Caller.COORDINATOR, bulk=True
 )
+STORE_VOCABULARY = Method("store_vocabulary", VocabularyRequest, Empty, Caller.COORDINATOR, bulk=True)
 END_ROUND = Method("end_round", EndRoundRequest, Empty, Caller.COORDINATOR)

@@ -82,6 +82,7 @@ class CoordinatorRound:
         start_time: float,
         *,
         splits_by_query: bool = False,
+        has_vocabulary: bool = False,
     ) -> None:
         self.number = verifier.round_number
         self.kind = verifier.kind
@@ -90,9 +91,11 @@ class CoordinatorRound:
         self.masked_sum = MaskedSum(base_sha256, layout, verifier)
         self.evaluate_step = EvaluateStep("", "", ())
         self.absence_reasons: dict[str, str] = {}
-        # Dropped after the train phase, because the node with their secrets restarted, failed or fell silent.
+        # Dropped because the node with their secrets restarted, failed or fell silent.
         self.interrupted_sites: set[str] = set()
-        self._train_step = TrainStep(base_sha256, layout.site_count, timeout_s, splits_by_query)
+        self._train_step = TrainStep(
+            base_sha256, layout.site_count, timeout_s, splits_by_query, has_vocabulary
+        )
         self._policy = policy
         self._verifier = verifier
         self._start_time = start_time
@@ -113,6 +116,22 @@ class CoordinatorRound:
     @property
     def contributors(self) -> tuple[str, ...]:
         return tuple(self._survivor_headers)
+
+    @property
+    def needs_same_node(self) -> bool:
+        """Whether the current phase needs secrets of an earlier one, such as the vocabulary's key."""
+        if self.phase is Phase.TRAIN:
+            return self._train_step.has_vocabulary
+        return self.phase is not Phase.EVALUATE
+
+    @property
+    def dropout_reasons(self) -> dict[str, str]:
+        """The absences that are not abstentions."""
+        return {
+            site: reason
+            for site, reason in self.absence_reasons.items()
+            if site not in self._abstaining_sites
+        }
 
     @property
     def threshold(self) -> int:
@@ -277,5 +296,5 @@ class CoordinatorRound:
     def _drop_site(self, site: str, reason: str, *, is_interrupted: bool = False) -> None:
         if self._progress_times.pop(site, None) is not None:
             self.absence_reasons[site] = reason
-            if is_interrupted and self.phase is not Phase.TRAIN:
+            if is_interrupted and (self.phase is not Phase.TRAIN or self.needs_same_node):
                 self.interrupted_sites.add(site)

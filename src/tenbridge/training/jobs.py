@@ -17,17 +17,32 @@ from tenbridge.encoder.loading import load_encoder
 from tenbridge.protocol.training import AbstentionReason, EvaluationReport, SumKind
 from tenbridge.training.evaluation import evaluate_candidate
 from tenbridge.training.masking import Mask, apply_masks
-from tenbridge.training.payload import PayloadLayout
+from tenbridge.training.payload import Payload, PayloadLayout
 from tenbridge.training.samples import SiteSample, split_pairs
 from tenbridge.training.statistics import count_statistics, create_layouts
+from tenbridge.training.vocabulary import Vocabulary, select_words
+from tenbridge.training.vocabulary_sum import create_vocabulary_layout, mark_words
 
 _SAMPLE_FILE = "sample.jsonl"
 _SAMPLE_PAGE_SIZE = 128
 _LAYOUTS_FILE = "layouts.msgpack"
+_WORDS_FILE = "words.msgpack"
+_SHARED_CELLS_FILE = "shared-cells.bin"
+
+
+class SelectWordsJob(Struct, frozen=True, tag=True):
+    """Removes identifiers from the file of `write_sample`, and selects its words. Result: TrainResult."""
+
+    directory: str
+    excluded_terms: tuple[str, ...]
 
 
 class TrainJob(Struct, frozen=True, tag=True):
-    """Removes identifiers from the file of `write_sample`, and writes the contribution to each sum."""
+    """Removes identifiers from the file of `write_sample`, and writes the contribution to each sum.
+
+    With `vocabulary_key`, a SelectWordsJob has removed them, and only the words of `write_shared_cells`
+    contribute. The file keeps the other words, because the evaluation must see text as it is served.
+    """
 
     directory: str
     base_path: str
@@ -35,6 +50,7 @@ class TrainJob(Struct, frozen=True, tag=True):
     excluded_terms: tuple[str, ...]
     seed: int
     splits_by_query: bool = False
+    vocabulary_key: bytes | None = None
 
 
 class TrainResult(Struct, frozen=True):
@@ -58,6 +74,14 @@ class MaskJob(Struct, frozen=True, tag=True):
     masks: list[Mask]
 
 
+class MarkWordsJob(Struct, frozen=True, tag=True):
+    """Writes the selected words' contribution to the vocabulary, and then runs `mask_job` on it."""
+
+    mask_job: MaskJob
+    site_count: int
+    vocabulary_key: bytes
+
+
 class MaskResult(Struct, frozen=True):
     payload_sha256: str
 
@@ -72,7 +96,7 @@ class EvaluateJob(Struct, frozen=True, tag=True):
     origin_path: str | None = None
 
 
-TrainingJob = TrainJob | UpdateJob | MaskJob | EvaluateJob
+TrainingJob = SelectWordsJob | MarkWordsJob | TrainJob | UpdateJob | MaskJob | EvaluateJob
 
 
 def get_masked_payload_path(directory: Path, kind: SumKind) -> Path:
@@ -87,39 +111,77 @@ def write_sample(directory: Path, sample: SiteSample) -> None:
             file.write(msgspec.json.encode(SiteSample(sample.pairs[page], sample.texts[page])) + b"\n")
 
 
+def write_shared_cells(directory: Path, shared_cells: bytes) -> None:
+    (directory / _SHARED_CELLS_FILE).write_bytes(shared_cells)
+
+
 def run_training_job(job: TrainingJob) -> Struct:
     match job:
+        case SelectWordsJob():
+            return _select_words(job, Path(job.directory))
+        case MarkWordsJob():
+            return _mark_words(job, Path(job.mask_job.directory))
         case TrainJob():
             return _train_update(job, Path(job.directory))
         case UpdateJob(train_job):
-            sample = _read_sample(Path(train_job.directory))
-            return TrainResult(_write_update(train_job, load_encoder(Path(train_job.base_path)), sample))
+            sample, encoder = _read_sample(Path(train_job.directory)), load_encoder(Path(train_job.base_path))
+            return TrainResult(_write_update(train_job, encoder, sample, _read_vocabulary(train_job)))
         case MaskJob():
             return _mask_update(job, Path(job.directory))
         case EvaluateJob():
             return _evaluate_candidate(job, Path(job.directory))
 
 
-def _train_update(job: TrainJob, directory: Path) -> TrainResult:
+def _select_words(job: SelectWordsJob, directory: Path) -> TrainResult:
     sample = _read_sample(directory).remove_identifiers(job.excluded_terms)
+    (directory / _WORDS_FILE).write_bytes(msgspec.msgpack.encode(select_words(sample)))
+    write_sample(directory, sample)
+    return TrainResult({} if sample.texts or sample.pairs else {SumKind.VOCABULARY: "no documents"})
+
+
+def _mark_words(job: MarkWordsJob, directory: Path) -> MaskResult:
+    words = msgspec.msgpack.decode((directory / _WORDS_FILE).read_bytes(), type=list[str])
+    layout = create_vocabulary_layout(job.site_count)
+    counters = mark_words(words, job.vocabulary_key, job.site_count)
+    payload = layout.encode_contribution(np.empty(0, np.float32), counters, np.random.default_rng())
+    return _write_masked_payload(job.mask_job, layout, payload)
+
+
+def _read_vocabulary(job: TrainJob) -> Vocabulary | None:
+    if job.vocabulary_key is None:
+        return None
+    return Vocabulary(Path(job.directory, _SHARED_CELLS_FILE).read_bytes(), job.vocabulary_key)
+
+
+def _train_update(job: TrainJob, directory: Path) -> TrainResult:
+    sample, vocabulary = _read_sample(directory), _read_vocabulary(job)
+    if vocabulary is None:
+        sample = sample.remove_identifiers(job.excluded_terms)
     encoder = load_encoder(Path(job.base_path))
     layouts = create_layouts(encoder, job.site_count)
     reasons: dict[SumKind, AbstentionReason] = {}
     if sample.texts:
-        statistics = count_statistics(encoder, sample.texts)
+        texts = sample.texts if vocabulary is None else list(map(vocabulary.filter_text, sample.texts))
+        statistics = count_statistics(encoder, texts)
         _write_payload(job, encoder, SumKind.STATISTICS, np.empty(0, np.float32), statistics)
     else:
         reasons[SumKind.STATISTICS] = "no documents"
     if encoder.is_fast or not sample.pairs:
-        reasons |= _write_update(job, encoder, sample)
+        reasons |= _write_update(job, encoder, sample, vocabulary)
     (directory / _LAYOUTS_FILE).write_bytes(msgspec.msgpack.encode(layouts))
-    write_sample(directory, sample)
+    if vocabulary is None:
+        write_sample(directory, sample)
     return TrainResult(reasons, not encoder.is_fast)
 
 
-def _write_update(job: TrainJob, encoder: Encoder, sample: SiteSample) -> dict[SumKind, AbstentionReason]:
+def _write_update(
+    job: TrainJob, encoder: Encoder, sample: SiteSample, vocabulary: Vocabulary | None
+) -> dict[SumKind, AbstentionReason]:
+    # The split precedes the filter: it hashes the text, and must not change with the vocabulary.
     if not (training_pairs := split_pairs(sample.pairs, by_query=job.splits_by_query)[0]):
         return {SumKind.WEIGHTS: "no training pairs"}
+    if vocabulary is not None and not (training_pairs := vocabulary.filter_pairs(training_pairs)):
+        return {SumKind.WEIGHTS: "no pairs with shared words"}
     if not np.isfinite(update := encoder.train(training_pairs, job.seed)).all():
         return {SumKind.WEIGHTS: "non-finite update"}
     _write_payload(job, encoder, SumKind.WEIGHTS, update, np.empty(0, np.uint32))
@@ -141,9 +203,12 @@ def _write_payload(
 def _mask_update(job: MaskJob, directory: Path) -> MaskResult:
     content = (directory / _LAYOUTS_FILE).read_bytes()
     layout = msgspec.msgpack.decode(content, type=dict[SumKind, PayloadLayout])[job.kind]
-    payload = np.fromfile(_get_payload_path(directory, job.kind), np.uint8)
+    return _write_masked_payload(job, layout, np.fromfile(_get_payload_path(directory, job.kind), np.uint8))
+
+
+def _write_masked_payload(job: MaskJob, layout: PayloadLayout, payload: Payload) -> MaskResult:
     apply_masks(payload, layout, job.masks)
-    get_masked_payload_path(directory, job.kind).write_bytes(payload.data)
+    get_masked_payload_path(Path(job.directory), job.kind).write_bytes(payload.data)
     return MaskResult(hashlib.sha256(payload.data).hexdigest())
 
 

@@ -45,6 +45,7 @@ class SiteRound:
     ) -> None:
         self.number = verifier.round_number
         self.base_sha256 = step.base_sha256
+        self.site_count = step.site_count
         self.splits_by_query = step.splits_by_query
         self._site = site
         self._policy = policy
@@ -56,7 +57,10 @@ class SiteRound:
         self._self_seed = generate_secret(SEED_BYTES)
         self._mask_seed = generate_secret(SEED_BYTES)
         self._mask_keys = KeyPair(self._mask_seed)
-        self._encryption_keys = KeyPair(generate_secret(SEED_BYTES))
+        encryption_seed = generate_secret(SEED_BYTES)
+        self._encryption_keys = KeyPair(encryption_seed)
+        # Unlike the other two seeds, this one is not shared, so unmasking does not reveal it.
+        self._group_key_part = compute_digest("group key", encryption_seed)
         self._advertisement = KeyAdvertisement(
             self.number,
             site,
@@ -72,6 +76,8 @@ class SiteRound:
         self._sent_shares: EncryptedShares | None = None
         self._held_shares: dict[str, bytes] = {}
         self._survivors: tuple[str, ...] = ()
+        # After `derive_masks`, a key that all masking sites have, and the coordinator does not.
+        self.group_key = b""
         # Each digest covers the one before it, so sites that agree on one agree on the whole round so far.
         self._participant_digest = self._mask_digest = self._survivor_digest = b""
 
@@ -89,7 +95,7 @@ class SiteRound:
         return self._sign_once(self._advertisement)
 
     def share_seeds(self, step: ShareStep) -> EncryptedShares:
-        """Verify the participants, and give each of them one share of both seeds."""
+        """Verify the participants, and give each one share of both seeds and a part of `group_key`."""
         self._start_step(step, is_ready=KeyAdvertisement in self._signed_statements)
         if self._sent_shares is None:
             self._verify_participants(step)
@@ -99,7 +105,9 @@ class SiteRound:
             self._sent_shares = EncryptedShares(
                 {
                     site: self._encryption_keys.encrypt_shares(
-                        self_shares[site] + mask_shares[site], keys.encryption_key, self._participant_digest
+                        self_shares[site] + mask_shares[site] + self._group_key_part,
+                        keys.encryption_key,
+                        self._participant_digest,
                     )
                     for site, keys in self._participants.items()
                 }
@@ -111,12 +119,14 @@ class SiteRound:
         self._start_step(step, is_ready=self._sent_shares is not None)
         senders = sorted(step.encrypted_shares)
         self._verify_contributors(senders, self._participants)
-        self._held_shares = {
+        messages = {
             site: self._encryption_keys.decrypt_shares(
                 step.encrypted_shares[site], self._participants[site].encryption_key, self._participant_digest
             )
             for site in senders
         }
+        self._held_shares = {site: message[: 2 * SHARE_BYTES] for site, message in messages.items()}
+        self.group_key = compute_digest([message[2 * SHARE_BYTES :] for message in messages.values()])
         self._mask_digest = compute_digest(self._participant_digest, senders)
         return [derive_self_mask(self._self_seed, subtract=False)] + [
             self._mask_keys.derive_pairwise_mask(self._site, site, self._participants[site].mask_key)

@@ -21,8 +21,10 @@ from tenbridge.node.worker.client import WorkerClient
 from tenbridge.protocol.method import Empty, Identity
 from tenbridge.protocol.training import (
     END_ROUND,
+    MODEL_SUM_KINDS,
     READ_MASKED_UPDATE,
     RUN_ROUND_STEP,
+    STORE_VOCABULARY,
     AbstentionReason,
     ConfirmStep,
     EndRoundRequest,
@@ -39,6 +41,7 @@ from tenbridge.protocol.training import (
     TrainStep,
     UnmaskStep,
     UpdateChunk,
+    VocabularyRequest,
 )
 from tenbridge.service import TaskSet
 from tenbridge.training import jobs
@@ -58,11 +61,13 @@ _OPTED_OUT: AbstentionReason = "opted out of training"
 
 
 class _ActiveRound(msgspec.Struct):
-    """`training_task` serves the train steps of both sums."""
+    """`training_task` serves the train steps of MODEL_SUM_KINDS, and `word_task` that of the vocabulary."""
 
-    states: dict[SumKind, SiteRound]
     directory: Path
     expiry_timer: asyncio.TimerHandle
+    states: dict[SumKind, SiteRound] = {}
+    word_task: asyncio.Task[AbstentionReason | None] | None = None
+    shared_cells: bytes = b""
     step_tasks: dict[tuple[SumKind, type[Step]], asyncio.Task[StepResult]] = {}
     training_task: asyncio.Task[dict[SumKind, AbstentionReason]] | None = None
     # Set if the encoder is slow. Its jobs must delay neither the statistics nor a later round.
@@ -96,6 +101,7 @@ class TrainingService:
         shutil.rmtree(self._scratch_directory, ignore_errors=True)
         network.register(RUN_ROUND_STEP, self._handle_step)
         network.register(READ_MASKED_UPDATE, self._handle_read)
+        network.register(STORE_VOCABULARY, self._handle_vocabulary)
         network.register(END_ROUND, self._handle_end)
 
     def apply_config(self, config: NodeConfig, consortium: Consortium) -> None:
@@ -111,9 +117,13 @@ class TrainingService:
         train_step = step.train_step if isinstance(step, EvaluateStep) else step
         if isinstance(train_step, TrainStep) and (request.round, request.attempt) > self._newest_attempt:
             self._start_round(request.round, request.attempt, train_step)
-        active = self._get_round(request.round)
-        if (request.round, request.attempt) != self._newest_attempt:
-            raise NotFoundError(f"{self._config.name} does not run attempt={request.attempt} of the round")
+        active = self._get_attempt(request.round, request.attempt)
+        if isinstance(step, TrainStep) and step.has_vocabulary and not active.shared_cells:
+            raise NotFoundError(f"{self._config.name} has no vocabulary for round={request.round}")
+        if request.kind not in active.states:
+            if not isinstance(train_step, TrainStep):
+                raise NotFoundError(f"{self._config.name} has not started the {request.kind} of the round")
+            self._start_sums(active, request.round, request.kind, train_step)
         active.states[request.kind].accept_step(step)
         key = request.kind, type(step)
         task = active.step_tasks.get(key)
@@ -133,6 +143,10 @@ class TrainingService:
         path = jobs.get_masked_payload_path(self._get_round(request.round).directory, request.kind)
         return UpdateChunk(await asyncio.to_thread(_read_chunk, path, request.offset))
 
+    async def _handle_vocabulary(self, caller: Identity, request: VocabularyRequest) -> Empty:
+        self._get_attempt(request.round, request.attempt).shared_cells = request.shared_cells
+        return Empty()
+
     async def _handle_end(self, caller: Identity, request: EndRoundRequest) -> Empty:
         if request.round >= self._newest_attempt[0]:
             self._newest_attempt = request.round, math.inf
@@ -144,28 +158,49 @@ class TrainingService:
             raise NotFoundError(f"{self._config.name} has ended round={round_number} or was restarted")
         return self._active
 
+    def _get_attempt(self, round_number: int, attempt: int) -> _ActiveRound:
+        active = self._get_round(round_number)
+        if (round_number, attempt) != self._newest_attempt:
+            raise NotFoundError(f"{self._config.name} does not run attempt={attempt} of the round")
+        return active
+
     def _start_round(self, round_number: int, attempt: int, step: TrainStep) -> None:
         self._discard_round()
         directory = self._scratch_directory / (
             f"round-{round_number}-{attempt}" if attempt else f"round-{round_number}"
         )
         directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        self._active = _ActiveRound(directory, self._schedule_expiry(step))
+        self._newest_attempt = round_number, attempt
+        self._models.round_digests = frozenset([step.base_sha256])
+
+    def _schedule_expiry(self, step: TrainStep) -> asyncio.TimerHandle:
+        return asyncio.get_running_loop().call_later(step.timeout_s, self._discard_round)
+
+    def _start_sums(
+        self, active: _ActiveRound, round_number: int, first_kind: SumKind, step: TrainStep
+    ) -> None:
+        """Start the sum `first_kind`, and any that passes through the phases with it."""
+        if active.states and not (step.has_vocabulary and first_kind in MODEL_SUM_KINDS):
+            # It would take a second sample, which a running job could read with its identifiers.
+            raise RoundProtocolError(
+                f"the {first_kind} cannot start with has_vocabulary={step.has_vocabulary} after another sum"
+            )
+        # The vocabulary's timeout covers only its own phases.
+        active.expiry_timer.cancel()
+        active.expiry_timer = self._schedule_expiry(step)
         verify_certificate = cache(self._trust_store.verify_certificate)
-        states = {
+        active.states |= {
             kind: SiteRound(
                 self._config.site,
                 step,
                 self._policy,
-                signer,
+                self._signers[kind],
                 StatementVerifier(round_number, kind, verify_certificate),
                 secrets.token_bytes,
             )
-            for kind, signer in self._signers.items()
+            for kind in (MODEL_SUM_KINDS if first_kind in MODEL_SUM_KINDS else [first_kind])
         }
-        expiry_timer = asyncio.get_running_loop().call_later(step.timeout_s, self._discard_round)
-        self._active = _ActiveRound(states, directory, expiry_timer)
-        self._newest_attempt = round_number, attempt
-        self._models.round_digests = frozenset([step.base_sha256])
 
     def _discard_round(self) -> None:
         active, self._active = self._active, None
@@ -181,6 +216,9 @@ class TrainingService:
         state = active.states[kind]
         try:
             match step:
+                case TrainStep() if kind is SumKind.VOCABULARY:
+                    reason = await self._join_word_selection(active)
+                    return state.advertise_keys() if reason is None else state.sign_abstention(reason)
                 case TrainStep():
                     reason = (await self._join_training(active, step)).get(kind)
                     if reason is None and kind is SumKind.WEIGHTS and active.update_job is not None:
@@ -191,7 +229,10 @@ class TrainingService:
                     return await asyncio.to_thread(state.share_seeds, step)
                 case MaskStep():
                     masks = await asyncio.to_thread(state.derive_masks, step)
-                    job = jobs.MaskJob(str(active.directory), kind, masks)
+                    mask_job = jobs.MaskJob(str(active.directory), kind, masks)
+                    job: jobs.TrainingJob = mask_job
+                    if kind is SumKind.VOCABULARY:
+                        job = jobs.MarkWordsJob(mask_job, state.site_count, state.group_key)
                     return state.sign_update((await self._worker.run(job, jobs.MaskResult)).payload_sha256)
                 case ConfirmStep():
                     return await asyncio.to_thread(state.confirm_survivors, step)
@@ -208,6 +249,32 @@ class TrainingService:
             error_type = StepUnavailableError if isinstance(error, UnavailableError) else StepFailedError
             raise error_type(cause) from error
 
+    async def _write_sample(self, active: _ActiveRound) -> tuple[str, ...] | None:
+        """Return the site's `excluded_terms`, or None if it has opted out and so takes no sample."""
+        settings = await self._training_policy.read_settings()
+        if not settings.train:
+            return None
+        pairs = await self._sampler.collect_pairs(MAX_SAMPLE_PAIRS)
+        sample = SiteSample(pairs, await self._sampler.collect_texts(MAX_SAMPLE_TEXTS))
+        await asyncio.to_thread(jobs.write_sample, active.directory, sample)
+        return settings.excluded_terms
+
+    async def _join_word_selection(self, active: _ActiveRound) -> AbstentionReason | None:
+        if active.word_task is None:
+            active.word_task = asyncio.create_task(self._select_words(active))
+        return await active.word_task
+
+    async def _select_words(self, active: _ActiveRound) -> AbstentionReason | None:
+        """Take the round's sample. Return the reason if the site has no contribution to the vocabulary."""
+        try:
+            if (excluded_terms := await self._write_sample(active)) is None:
+                return _OPTED_OUT
+            job = jobs.SelectWordsJob(str(active.directory), excluded_terms)
+            return (await self._worker.run(job, jobs.TrainResult)).abstention_reasons.get(SumKind.VOCABULARY)
+        except Exception:
+            active.word_task = None
+            raise
+
     async def _join_training(self, active: _ActiveRound, step: TrainStep) -> dict[SumKind, AbstentionReason]:
         if active.training_task is None:
             active.training_task = asyncio.create_task(self._compute_contributions(active, step))
@@ -218,19 +285,25 @@ class TrainingService:
     ) -> dict[SumKind, AbstentionReason]:
         """Return the reason for each sum to which the site has no contribution."""
         try:
-            settings = await self._training_policy.read_settings()
-            if not settings.train:
-                return dict.fromkeys(SumKind, _OPTED_OUT)
-            pairs = await self._sampler.collect_pairs(MAX_SAMPLE_PAIRS)
-            sample = SiteSample(pairs, await self._sampler.collect_texts(MAX_SAMPLE_TEXTS))
-            await asyncio.to_thread(jobs.write_sample, active.directory, sample)
+            excluded_terms: tuple[str, ...] | None
+            if step.has_vocabulary:
+                # A node that only evaluates has neither cells nor key. It then trains on no word.
+                excluded_terms = None if await self._join_word_selection(active) == _OPTED_OUT else ()
+                await asyncio.to_thread(jobs.write_shared_cells, active.directory, active.shared_cells)
+                vocabulary_state = active.states.get(SumKind.VOCABULARY)
+                vocabulary_key = vocabulary_state.group_key if vocabulary_state else b""
+            else:
+                excluded_terms, vocabulary_key = await self._write_sample(active), None
+            if excluded_terms is None:
+                return dict.fromkeys(MODEL_SUM_KINDS, _OPTED_OUT)
             job = jobs.TrainJob(
                 str(active.directory),
                 str(await self._models.fetch(step.base_sha256)),
                 step.site_count,
-                settings.excluded_terms,
+                excluded_terms,
                 seed=secrets.randbits(63),
                 splits_by_query=step.splits_by_query,
+                vocabulary_key=vocabulary_key,
             )
             result = await self._worker.run(job, jobs.TrainResult)
             active.update_job = jobs.UpdateJob(job) if result.is_encoder_slow else None
