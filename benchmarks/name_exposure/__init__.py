@@ -1,0 +1,1 @@
+"""What published models reveal of names, and what the designs that hide them cost."""
