@@ -8,7 +8,7 @@ a guessed name, as do a published model's statistics. The difference of two roun
 **Cause.** A score is linear in the vector, every member holds the encoder, hashes have no key, and sums have no noise.
 
 **Fix.** For scores, rounding, quotas and alerts were evaluated, and none helps: see [vector-recovery.md](vector-recovery.md). For
-the rest none was tried. A searched bank can score a query against any text of its choice, so a key that it shares hides nothing
+names in models, see [names-in-models.md](names-in-models.md). For the rest none was tried. A searched bank can score a query against any text of its choice, so a key that it shares hides nothing
 from it. Rounds would need differential privacy. The README's introduction now says that vectors and text are not sent, and that
 they can be inferred.
 
