@@ -1,8 +1,12 @@
-"""A put or delete of a row that commit c6df0b5 split across shards covers all of its chunks."""
+"""A put or delete of a row that an earlier release split across shards covers or names all of its chunks."""
 
+import msgspec
 import pytest
+from msgspec.structs import replace
 
-from tenbridge.protocol.documents import compute_shard
+from tenbridge.protocol.backup import ShardEntries
+from tenbridge.protocol.documents import compute_shard, decode_document
+from tests.backup.test_running_restore import empty_nodes, rewrite_pages
 from tests.formats import content
 from tests.formats.support import extract_archive, start_stored_cluster
 from tests.process.support import Gateway
@@ -70,3 +74,43 @@ def test_retry_with_a_new_key_finds_the_chunks_that_a_failed_write_left(start_cl
     # The record is now whole, so it needs no other shard.
     cluster.kill(f"site-00-node-{1 - shard}")
     assert gateway.send("DELETE", "/v1/documents/shared-row", "loader").status_code == 200
+
+
+def store_unmarked_documents(cluster, backup_path, documents):
+    """Only a restore stores a document without `is_chunk`, as release 0.1.0 did."""
+    loader, admin = cluster.create_client(role="loader"), cluster.create_client(role="admin")
+    loader.put_documents(documents)
+    admin.create_backup(backup_path)
+
+    def remove_marks(page):
+        if not isinstance(section := page.content, ShardEntries) or section.section != "documents":
+            return page
+        entries = [
+            (key, msgspec.msgpack.encode(replace(decode_document(value), is_chunk=None)))
+            for key, value in section.entries
+        ]
+        return replace(page, content=replace(section, entries=entries))
+
+    rewrite_pages(backup_path, remove_marks)
+    empty_nodes(cluster, *cluster.list_names("node"))
+    admin.restore_backup(backup_path)
+    admin.change_policy(reopen=True)
+
+
+def test_delete_command_names_the_unmarked_chunks_of_the_first_release(start_cluster, tmp_path):
+    cluster = start_cluster(settings=content.SETTINGS, **content.RESTORED_TOPOLOGY)
+    cases = {"row": "A", "row#2": "A", "row#3": "A", "INV": "A", "INV#2": "B", "INV#3": None}
+    documents = (
+        {"id": each, "text": "word", "metadata": {"case_id": case_id}} for each, case_id in cases.items()
+    )
+    store_unmarked_documents(cluster, tmp_path / "backup", documents)
+    analyst, arguments = cluster.create_client(), ("delete", "--directory", cluster.directory)
+
+    # The repetition no longer finds the row, and must not report a success either.
+    for _ in range(2):
+        error = run_command(*arguments, "row", expected_exit_code=1).stderr
+        assert "may be an unmarked chunk of id='row'" in error and "Not deleted: 2;" in error
+        assert find_hit_ids(analyst, "word") == ["INV", "INV#2", "INV#3", "row#2", "row#3"]
+    run_command(*arguments, "row", "row#2", "row#3")
+    run_command(*arguments, "INV")
+    assert find_hit_ids(analyst, "word") == ["INV#2", "INV#3"]

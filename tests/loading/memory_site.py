@@ -32,6 +32,8 @@ class MemorySite:
         self.shared_texts = set()
         self.remaining_write_count = float("inf")
         self.pseudonym_key = b"key"
+        # As on a shard, no write of an id that a put has created looks for legacy chunks.
+        self._unlinked_ids = set()
         self._lock = threading.RLock()
 
     def put_documents(self, lines):
@@ -45,6 +47,8 @@ class MemorySite:
                     raise ConflictError("if_revision has failed")
                 private = bool(old and old.private) if line.private is None else line.private
                 self._delete_record(line.id)
+                if old is None:
+                    self._unlinked_ids.add(line.id)
                 for each in create_record(line):
                     if not private:
                         self.shared_texts.add(each.text)
@@ -173,6 +177,8 @@ class MemorySite:
                 del self.documents[f"{record_id}#chunk={number}"]
 
     def _delete_marked_chunks(self, row_id):
+        if row_id in self._unlinked_ids:
+            return
         for chunk in self.read_documents(self.find_chunk_ids([row_id])):
             if chunk.is_chunk:
                 self._delete_record(chunk.id)

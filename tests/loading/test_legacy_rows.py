@@ -75,6 +75,17 @@ def test_row_without_a_flag_is_private_if_a_later_chunk_was(write_count, has_fir
     assert site.list_contents() == [("secret", True)] and not site.shared_texts
 
 
+@pytest.mark.parametrize("write_count", range(4))
+@pytest.mark.parametrize("resume", [False, True])
+def test_chunks_that_an_interrupted_earlier_load_left_without_their_row_are_deleted(write_count, resume):
+    site, row = MemorySite(), {"id": "r", "text": create_text("old", 3), "private": True, **CASE}
+    site.store_legacy_row("r", create_chunks("old", 3), CASE)
+    del site.documents["r"]
+    site.interrupt_load(write_count, row)
+    assert site.load_rows(row, resume=resume) == []
+    assert site.list_contents() == expect_contents("old", 3, True)
+
+
 @pytest.mark.parametrize("other_case", ["A", "B", "INV"])
 @pytest.mark.parametrize("dry_run", [False, True])
 def test_unmarked_document_needs_a_decision(other_case, dry_run):

@@ -112,11 +112,17 @@ def test_two_files_that_may_be_versions_of_a_private_one_are_rejected(tmp_path):
 
 
 @pytest.mark.parametrize("step", [1, -1])
-def test_file_with_the_stored_text_gets_the_document(tmp_path, step):
-    site = MemorySite()
+@pytest.mark.parametrize("default_flag", [False, True])
+def test_files_with_one_name_neither_replace_nor_share_a_private_document(tmp_path, step, default_flag):
+    site, directories = MemorySite(), write_notes(tmp_path, jan="jan", feb="feb")[::step]
     site.store_document("notes", "feb", private=True)
-    assert site.load_paths(*write_notes(tmp_path, jan="jan", feb="feb")[::step]) == []
-    assert site.list_contents() == [("feb", True), ("jan", False)] and site.documents["notes"].text == "feb"
+    for _ in range(2):
+        (rejection,) = site.load_paths(*directories)
+        assert rejection.file.endswith("jan/notes.txt") and "--default-flag" in rejection.detail
+        assert site.list_contents() == [("feb", True)]
+    assert site.load_paths(*directories, default_flag=default_flag) == site.load_paths(*directories) == []
+    assert site.list_contents() == [("feb", True), ("jan", default_flag)]
+    assert site.documents["notes"].text == "feb"
 
 
 @pytest.mark.parametrize("has_source", [False, True])

@@ -62,3 +62,21 @@ def test_case_deletion_spares_every_chunk_of_an_excepted_row(loader, foreign_ana
     assert loader.delete_cases(["excepted"], ["spared"], dry_run=True).document_count == 6
     loader.delete_cases(["excepted"], ["spared"])
     assert find_hit_ids(foreign_analyst, "exceptword") == ["spared", *(f"spared#{n}" for n in range(2, 6))]
+
+
+def test_put_deletes_the_chunks_after_a_gap(loader, foreign_analyst):
+    loader.put_documents(create_legacy_lines("gap", "gapword")[2:])
+    loader.put_document("gap", "withdrawn")
+    assert find_hit_ids(foreign_analyst, "gapword") == []
+
+
+def test_delete_command_names_the_edited_chunk_of_a_caseless_row(cluster, loader, foreign_analyst):
+    loader.put_documents(create_legacy_lines("6", "editedword", metadata={"case_id": "6"}, source="row"))
+    loader.put_document("6#2", "editedword", {"case_id": "6"})
+    loader.put_document("6#9", "editedword", {"case_id": "other"})
+    arguments = ("delete", "--directory", cluster.directory, 6)
+    error = run_command(*arguments, expected_exit_code=1).stderr
+    assert "id='6#2' is stored" in error and "Not deleted: 1;" in error
+    assert find_hit_ids(foreign_analyst, "editedword") == ["6#2", "6#9"]
+    run_command(*arguments, "6#2")
+    assert find_hit_ids(foreign_analyst, "editedword") == ["6#9"]

@@ -21,6 +21,7 @@ from tenbridge.loading.identifiers import (
     respell_case_id,
     respell_number,
 )
+from tenbridge.protocol.api import StoredDocument
 from tenbridge.protocol.chunk_ids import OWN_CASE_SOURCE, get_parent_id
 from tenbridge.protocol.document_limits import check_record_id
 from tenbridge.protocol.padding import remove_id_padding
@@ -145,12 +146,12 @@ def _find_id_spellings(client: "Client", ids: list[str], deleted_ids: set[str]) 
 
 
 def _find_unmarked_chunks(client: "Client", ids: list[str]) -> list[_StoredSpelling]:
-    """The gateway keeps the first release's chunks, which have no mark. Each has its row's metadata."""
+    """The gateway keeps the legacy chunks that have no mark."""
     candidate_ids = set(client.find_chunk_ids(filter(_is_valid_id, ids))).difference(ids)
     candidates = [
         (each, get_parent_id(each.id) or "")
         for each in client.read_documents(candidate_ids)
-        if each.is_chunk is None and each.metadata.get("case_id") not in (None, each.id)
+        if not each.is_chunk and each.metadata.get("case_id") not in (None, each.id)
     ]
     rows = {each.id: each for each in client.read_documents({row_id for _, row_id in candidates})}
     return [
@@ -158,8 +159,22 @@ def _find_unmarked_chunks(client: "Client", ids: list[str]) -> list[_StoredSpell
             f"id={each.id!r} is stored, and may be an unmarked chunk of id={row_id!r}; pass it if it is", True
         )
         for each, row_id in candidates
-        if rows.get(row_id, each).metadata == each.metadata
+        if _may_be_chunk(each, rows.get(row_id))
     ]
+
+
+def _may_be_chunk(document: StoredDocument, row: StoredDocument | None) -> bool:
+    """Release 0.1.0 gave a chunk its row's metadata and no mark. A put to a later chunk removed its mark.
+
+    Such an edited chunk is recognised by the case that an earlier release gave to its caseless row alone.
+    """
+    if document.is_chunk is None:
+        return row is None or row.metadata == document.metadata
+    return (
+        row is not None
+        and (row.source, document.source) == (OWN_CASE_SOURCE, None)
+        and row.metadata.get("case_id") == document.metadata["case_id"]
+    )
 
 
 def _list_absent_ids(client: "Client", ids: list[str]) -> list[str]:

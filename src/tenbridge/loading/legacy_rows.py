@@ -1,6 +1,7 @@
 """Migrates the rows that earlier releases stored under several ids, or under another id.
 
-The gateway deletes the marked chunks `ID#N` when `ID` is written. This module decides about the others.
+The gateway deletes the marked chunks `ID#N` when `ID` is written, unless `ID` was never stored. An earlier
+release saved `ID` last, so its interrupted load left that state. A load therefore deletes them itself too.
 """
 
 from collections.abc import Iterator
@@ -17,9 +18,9 @@ from tenbridge.protocol.load_lookups import PATH_FIELD
 
 
 class LegacyMigration:
-    """The table `legacy_documents` lists the documents that `decision` or a former id makes obsolete.
+    """The table `legacy_documents` lists the documents that a mark, `decision` or a former id makes obsolete.
 
-    With no `decision`, it lists those that need one.
+    With no `decision`, it also lists those that need one.
     """
 
     def __init__(self, inventory: Inventory, decision: LegacyChunks | None) -> None:
@@ -61,6 +62,9 @@ class LegacyMigration:
                 # After the write, the row no longer becomes private, so a repeated load would miss this one.
                 is_deleted_first = each.is_chunk is False and not each.private
                 self._add_document(row, each.id, is_ambiguous=True, is_deleted_first=is_deleted_first)
+        for each in stored.list_suffixed_documents(row_id):
+            if is_marked_chunk(each) and each.id not in input_ids:
+                self._add_document(row, each.id, is_ambiguous=False, is_deleted_first=False)
         if row.former_id:
             self._add_document(row, row.former_id, is_ambiguous=False, is_deleted_first=False)
         if row.private is None and any(each.private for each in replaced):

@@ -16,6 +16,7 @@ from tenbridge.loading.directories import TEXT_SUFFIXES
 from tenbridge.loading.documents import EXPLICIT_CASE_SOURCE, IdSource, InputRow, encode_json, hash_path
 from tenbridge.loading.identifiers import is_within_id_limit
 from tenbridge.loading.inventory import Inventory
+from tenbridge.loading.options import LoadOptions
 from tenbridge.loading.stored_rows import StoredRows, get_stored_case_id
 from tenbridge.loading.values import OPPOSITE_FLAGS
 from tenbridge.protocol.api import StoredDocument
@@ -40,11 +41,11 @@ _Candidate = tuple[StoredDocument, str]
 
 
 class TextFileResolver:
-    def __init__(self, client: Client, inventory: Inventory, *, replace_cases: bool) -> None:
+    def __init__(self, client: Client, inventory: Inventory, options: LoadOptions) -> None:
         self._client = client
         self._inventory = inventory
         self._database = inventory.database
-        self._replace_cases = replace_cases
+        self._options = options
 
     def resolve_ids(self) -> None:
         """Each step covers all files before the next, so that better evidence claims a document first."""
@@ -81,14 +82,14 @@ class TextFileResolver:
                 self._claim_id(row, derived_id, str(row.written_id))
 
     def _fetch_stored_files(self, rows: list[InputRow]) -> None:
-        legacy_ids = {(path, os.path.splitext(path)[0]) for row in rows for path in self._list_paths(row)}
+        legacy_ids = {(path, _get_legacy_id(path)) for row in rows for path in self._list_paths(row)}
         legacy_ids |= {(path, path) for path in map(self._get_qualified_path, rows)}
         # A file may have been loaded through any directory above it. Only `source` identifies it then.
         other_ids = {
             (path, each)
             for row in rows
             for path in self._list_relative_paths(row)
-            for each in (path, os.path.splitext(path)[0])
+            for each in (path, _get_legacy_id(path))
         }
         all_ids, sources = legacy_ids | other_ids, set(map(self._get_source, rows))
         statement = "INSERT OR IGNORE INTO listed_paths VALUES (?)"
@@ -124,6 +125,8 @@ class TextFileResolver:
 
     def _resolve_remaining_files(self, rows: list[InputRow]) -> None:
         select_value = self._inventory.select_value
+        legacy_ids = filter(is_within_id_limit, {_get_legacy_id(str(row.written_id)) for row in rows})
+        private_ids = {each.id for each in self._client.read_documents(legacy_ids) if each.private}
         for row, candidates, _ in self._fetch_candidates(rows):
             path = str(row.written_id)
             if candidates:
@@ -132,6 +135,14 @@ class TextFileResolver:
                 )
                 self._replace_other_text(
                     row, candidates, is_only_file=not select_value(statement, path, row.position)
+                )
+                continue
+            has_flag = row.private is not None or self._options.default_flag is not None
+            if not has_flag and (legacy_id := _get_legacy_id(path)) in private_ids:
+                # Release 0.1.0 stored all files with one path under that id, so its flag may be this file's.
+                row.reject(
+                    f"the private id={legacy_id!r} belongs to another file with this name, and may have been "
+                    "this file's too; pass --default-flag true or false"
                 )
                 continue
             if select_value("SELECT 1 FROM claims WHERE path = ?", path):
@@ -144,7 +155,7 @@ class TextFileResolver:
         """A file from another directory is either a new version of the stored one, or unrelated to it."""
         (document, path), advice = candidates[0], "rename this file, or load both files with one command"
         if is_only_file and len(candidates) == 1 and _may_be_earlier_version(document, row):
-            if self._replace_cases:
+            if self._options.replace_cases:
                 self._claim_id(row, document.id, path)
                 return
             advice += ", or pass --replace-cases if it is a new version of that one"
@@ -228,6 +239,10 @@ class TextFileResolver:
 
     def _get_source(self, row: InputRow) -> str:
         return hash_path(self._inventory.get_file(row))
+
+
+def _get_legacy_id(path: str) -> str:
+    return os.path.splitext(path)[0]
 
 
 def _get_path_hash(source: str | None) -> str | None:

@@ -52,7 +52,7 @@ class InputValidator:
         adopt_written_ids(client, inventory, are_pairs=options.training_pairs)
         if options.training_pairs:
             return
-        TextFileResolver(client, inventory, replace_cases=options.replace_cases).resolve_ids()
+        TextFileResolver(client, inventory, options).resolve_ids()
         self.duplicate_count = merge_versions(inventory)
         if options.default_flag:
             inventory.database.execute("UPDATE rows SET private = 1 WHERE private IS NULL")
