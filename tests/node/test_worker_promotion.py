@@ -2,12 +2,20 @@
 
 import asyncio
 import os
+import signal
+from functools import partial
 from pathlib import Path
+from unittest.mock import AsyncMock, Mock
 
+import numpy as np
 import pytest
 
+from tenbridge.clock import read_clock
+from tenbridge.index.jobs import run_index_job
+from tenbridge.node.maintenance.erasure_pass import Eraser
 from tenbridge.node.worker.jobs import BuildJob
 from tenbridge.training.jobs import TrainJob, TrainResult
+from tests.index.support import IndexedShards, create_vectors
 from tests.node.test_cancelled_jobs import start_worker
 
 NORMAL_PRIORITY = (os.sched_getscheduler(0), os.getpriority(os.PRIO_PROCESS, 0))
@@ -15,11 +23,18 @@ NORMAL_PRIORITY = (os.sched_getscheduler(0), os.getpriority(os.PRIO_PROCESS, 0))
 
 @pytest.fixture
 def worker_pids(monkeypatch):
-    """Workers are replaced with processes that never answer, like starved ones."""
+    """Workers are replaced with starved ones, which never answer, and do not exit in the idle class."""
     pids, create_process = [], asyncio.create_subprocess_exec
+
+    def kill_outside_idle_class(pid):
+        if os.sched_getscheduler(pid) == os.SCHED_IDLE:
+            asyncio.get_running_loop().call_later(0.01, kill_outside_idle_class, pid)
+        else:
+            os.kill(pid, signal.SIGKILL)
 
     async def create_silent_process(*_, **options):
         process = await create_process("sleep", "600", **options)
+        process.kill = partial(kill_outside_idle_class, process.pid)
         pids.append(process.pid)
         return process
 
@@ -64,3 +79,26 @@ def test_running_build_restarts_at_normal_priority_once_it_is_urgent(worker_pids
             await asyncio.wait(tasks)
 
     asyncio.run(promote_build())
+
+
+@pytest.mark.parametrize(
+    ("is_requested", "remaining_s", "expected"), [(False, 600, False), (True, 600, True), (False, 0, True)]
+)
+def test_requested_or_late_erasure_is_urgent(is_requested, remaining_s, expected):
+    shards, indexes = Mock(indexes={"sha256": "index"}, get_index=lambda _: "index"), AsyncMock()
+    eraser = Eraser(shards, AsyncMock(), indexes, Mock(), Mock(), Path())
+    eraser.is_urgent, eraser.backup_deadline = is_requested, read_clock() + remaining_s
+    asyncio.run(eraser._erase_vectors([]))
+    _, is_urgent = indexes.purge_segments.await_args.args
+    assert is_urgent() == expected
+
+
+def test_restarted_build_keeps_no_byte_of_its_first_attempt(tmp_path):
+    node, queries = IndexedShards(tmp_path, 8), np.zeros((0, 8), np.float32)
+    node.add_vectors(create_vectors(3_000, 8, 1))
+    job = node.index.plan_job(node.get_snapshots(), False)
+    run_index_job(job, queries)
+    size = job.output_path.stat().st_size
+    job.output_path.write_bytes(b"deleted" * size)
+    run_index_job(job, queries)
+    assert job.output_path.stat().st_size == size and b"deleted" not in job.output_path.read_bytes()

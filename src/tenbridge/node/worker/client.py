@@ -42,6 +42,7 @@ class WorkerClient:
         self._training_job_count = 0
         self._job_input: asyncio.StreamWriter | None = None
         self._reader: asyncio.Task[None] | None = None
+        self._priority_task: asyncio.Task[None] | None = None
         self._start_lock = asyncio.Lock()
         self._job_ids = itertools.count()
         self._replies: dict[int, asyncio.Future[JobReply | None]] = {}
@@ -134,8 +135,7 @@ class WorkerClient:
                 )
                 if self._has_low_priority:
                     priority = WorkerPriority(process.pid).manage_priority(lambda: bool(self._replies))
-                    priority_task = self._tasks.spawn(priority, "manage worker priority")
-                    self._reader.add_done_callback(lambda _: priority_task.cancel())
+                    self._priority_task = self._tasks.spawn(priority, "manage worker priority")
                 watchdog = self._tasks.spawn(self._kill_when_hung(process), "watch worker")
                 self._reader.add_done_callback(lambda _: watchdog.cancel())
             return self._job_input
@@ -165,6 +165,8 @@ class WorkerClient:
             for future in self._replies.values():
                 if not future.done():
                     future.set_result(None)
+            if self._priority_task is not None:
+                self._priority_task.cancel()
             with contextlib.suppress(ProcessLookupError):
                 process.kill()
             await process.wait()

@@ -7,7 +7,6 @@ import asyncio
 import contextlib
 import os
 from collections.abc import Callable
-from pathlib import Path
 
 from tenbridge.cpu_time import read_cpu_seconds
 
@@ -40,8 +39,11 @@ class WorkerPriority:
             return
         while True:
             self._set_policy(os.SCHED_IDLE)
-            await self._wait_for_starvation(has_jobs)
-            self._set_policy(os.SCHED_BATCH)
+            try:
+                await self._wait_for_starvation(has_jobs)
+            finally:
+                # Also at a cancellation: a killed worker needs CPU time to free its memory and exit.
+                self._set_policy(os.SCHED_BATCH)
             await asyncio.sleep(BOOST_DURATION_S)
 
     async def _wait_for_starvation(self, has_jobs: Callable[[], bool]) -> None:
@@ -54,6 +56,7 @@ class WorkerPriority:
                 return
 
     def _set_policy(self, policy: int) -> None:
-        for thread in Path(f"/proc/{self._pid}/task").glob("*"):
-            with contextlib.suppress(ProcessLookupError):
-                os.sched_setscheduler(int(thread.name), policy, os.sched_param(0))
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # The worker has exited.
+            for thread_id in os.listdir(f"/proc/{self._pid}/task"):
+                with contextlib.suppress(ProcessLookupError):
+                    os.sched_setscheduler(int(thread_id), policy, os.sched_param(0))
