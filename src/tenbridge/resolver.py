@@ -34,7 +34,12 @@ class _Query:
             self._lookup = Future()
             # One caller's cancellation must not cancel the lookup of the others.
             self._lookup.set_running_or_notify_cancel()
-            threading.Thread(target=self._run_lookup, args=(self._lookup,), name="DNS", daemon=True).start()
+            thread = threading.Thread(target=self._run_lookup, args=(self._lookup,), name="DNS", daemon=True)
+            try:
+                thread.start()
+            except RuntimeError as error:
+                # A lookup that stayed pending would block this name permanently.
+                self._lookup.set_exception(socket.gaierror(socket.EAI_AGAIN, f"no lookup thread: {error}"))
         try:
             async with asyncio.timeout(MAX_REFRESH_WAIT_S if self._last_addresses else None):
                 return await asyncio.wrap_future(self._lookup)

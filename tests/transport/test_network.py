@@ -5,6 +5,7 @@ import pytest
 import uvloop
 from msgspec.structs import replace
 
+from tenbridge import resolver
 from tenbridge.cluster.ports import PortReservation
 from tenbridge.config import OPERATOR, Consortium, NodeEntry, ProcessConfig, SiteEntry
 from tenbridge.errors import (
@@ -283,3 +284,20 @@ def test_calls_follow_the_changed_placement_of_another_site(run_scenario):
         assert await network.get_site("a").call_any(method, b"", 30, 2) == b"a-0"
 
     run_scenario(scenario)
+
+
+def test_peer_resolves_its_host_outside_the_queue_of_the_event_loop(run_scenario, monkeypatch):
+    hosts, open_connection = [], resolver.open_connection
+
+    async def record_host(create_protocol, host, port):
+        hosts.append(host)
+        return await open_connection(create_protocol, host, port)
+
+    monkeypatch.setattr("tenbridge.transport.peer.open_connection", record_host)
+
+    async def scenario(testbed):
+        await testbed.start_server("a-1", echo_request)
+        assert await testbed.create_network("a-0").get_peer("a-1").call(ECHO, b"", 30) == b"a-0"
+
+    run_scenario(scenario)
+    assert set(hosts) == {"127.0.0.1"}

@@ -2,9 +2,12 @@
 
 import asyncio
 import socket
+import subprocess
+import sys
 import threading
 from collections import Counter
 from socket import getaddrinfo as get_address_info
+from unittest.mock import Mock
 
 import aiohttp
 import pytest
@@ -112,3 +115,29 @@ def test_name_that_cannot_be_encoded_is_an_os_error():
     """The encoding fails before any lookup. Another exception would end a peer's reconnection task."""
     with pytest.raises(socket.gaierror, match="invalid host name"):
         asyncio.run(resolve_first_address("a..test"))
+
+
+def test_failed_thread_start_does_not_block_the_name(name_server, monkeypatch):
+    name_server.answers["bank.test"] = ["127.0.0.1"]
+
+    async def run_scenario():
+        with monkeypatch.context() as patch, pytest.raises(socket.gaierror):
+            patch.setattr(threading.Thread, "start", Mock(side_effect=RuntimeError("can't start new thread")))
+            await resolve_first_address("bank.test")
+        assert await asyncio.wait_for(resolve_first_address("bank.test"), 30) == "127.0.0.1"
+
+    asyncio.run(run_scenario())
+
+
+def test_service_runs_in_the_resolving_loop():
+    """A separate interpreter runs it, because a service changes the settings of its process."""
+    program = """
+import asyncio
+from tenbridge.service import run_service
+
+async def print_loop_type(_):
+    print(type(asyncio.get_running_loop()).__name__)
+
+run_service("node", print_loop_type)
+"""
+    assert subprocess.check_output([sys.executable, "-c", program], text=True).split() == ["ResolvingLoop"]
