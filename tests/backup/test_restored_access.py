@@ -16,7 +16,8 @@ BACKUP_COPY = PolicyCopy(
 )
 
 
-def test_discarded_stale_replica_gets_the_revocations_and_ends_its_access_requests(tmp_path):
+@pytest.mark.parametrize("option", ["discard_shards", "keep_shards"])
+def test_stale_replica_gets_the_revocations_and_a_discarded_one_ends_its_access_requests(tmp_path, option):
     with create_cluster(tmp_path / "cluster", sites=2, shards=2) as cluster:
         admin = cluster.create_client(role="admin", read_retry_timeout_s=60)
         loader, approver = cluster.create_client(role="loader"), cluster.create_client(role="approver")
@@ -46,14 +47,15 @@ def test_discarded_stale_replica_gets_the_revocations_and_ends_its_access_reques
             replace_node(cluster, name, "--accept-data-loss")
         wait_until(lambda: admin.get_status().replicas_healthy)
 
-        admin.restore_backup(tmp_path / "backup", discard_shards=[0, 1])
+        admin.restore_backup(tmp_path / "backup", **{option: [0, 1]})
         reopen_closed_site(cluster, "may have lost acknowledged writes")
         assert {each.name: each.state for each in admin.list_tokens()} == {
             "revoked": "revoked",
             "valid": "valid",
         }
-        requests = [requester.get_access_request(each) for each in request_ids.values()]
-        assert {(each.state, each.content) for each in requests} == {("ended", None)}
+        if option == "discard_shards":
+            requests = [requester.get_access_request(each) for each in request_ids.values()]
+            assert {(each.state, each.content) for each in requests} == {("ended", None)}
 
 
 def test_restore_into_a_rebuilt_consortium_applies_the_restrictions(tmp_path):

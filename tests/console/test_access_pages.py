@@ -163,3 +163,14 @@ def test_review_shows_numbers_exactly(cluster, open_console, request_id):
     click_button(page, "Review")
     for name, number in numbers.items():
         expect(page.get_by_role("dialog")).to_contain_text(f"{name} {number}")
+
+
+def test_browser_without_the_source_of_a_number_marks_it_as_rounded(cluster, open_console, request_id):
+    cluster.create_client(OWNER, "loader").put_document("case", "text", {"account": 10**26 + 1})
+    page = open_console(OWNER, "approver")
+    page.evaluate("""() => {
+        const parse = JSON.parse;
+        JSON.parse = (text, reviver) => parse(text, reviver && ((key, value) => reviver(key, value)));
+    }""")
+    click_button(page, "Review")
+    expect(page.get_by_role("dialog")).to_contain_text("(this browser rounds it)")

@@ -15,6 +15,7 @@ from tests.coordinator.test_recovery import (
     interrupt_publication,
     lose_active_version,
     lose_weights,
+    restore_from_unequal_backups,
     restore_sites,
     start_slow_build,
     wait_for_recovery,
@@ -94,6 +95,15 @@ async def simulate_unequal_restore(seed):
 @pytest.mark.parametrize("seed", range(20))
 def test_late_site_restores_every_committed_version(seed):
     run_in_virtual_time(simulate_unequal_restore(seed))
+
+
+@in_consortium()
+async def test_takeover_abandons_no_unknown_version_below_the_record(world):
+    """The manifests of earlier releases have no `previous_version` that could undo it."""
+    await restore_from_unequal_backups(world)
+    with patch("tenbridge.coordinator.takeover.select_referenced_manifests", return_value=[]):
+        await take_over_without_last_site(world, 3)
+    assert await list_recovered_versions(world) == [1, 2, 3, 4]
 
 
 @in_consortium()

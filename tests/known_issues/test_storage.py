@@ -3,7 +3,9 @@
 import pytest
 
 from tenbridge.protocol.documents import Document, TrainingPair
+from tenbridge.storage.chunk_links import link_replaced_records
 from tenbridge.storage.commands import AddPairsCommand
+from tests.erasure.test_references import read_erasure_state, save_draft, schedule_pass
 from tests.known_issues.support import SETTINGS, SINGLE_NODE, KnownIssueError, detect_known_issue
 from tests.process.support import create_texts, get_data_directory
 from tests.storage.support import apply_command
@@ -14,6 +16,7 @@ from tests.storage.test_training_pairs import (
     list_queries,
     put_document,
 )
+from tests.support import wait_until
 from tests.support.commands import run_command
 
 NODE, GATEWAY = "site-00-node-0", "site-00-gateway-0"
@@ -80,3 +83,24 @@ def test_forced_erasure_between_two_puts_of_a_reload_keeps_the_pairs(tmp_path):
     put_document(state, Document("a", "final text"))
     with detect_known_issue():
         assert list_queries(state) == ["query"]
+
+
+@pytest.mark.xfail(reason="an erasure does not wait for later puts", raises=KnownIssueError, strict=True)
+def test_erasure_between_a_draft_and_the_earlier_text_keeps_the_pairs(start_cluster, tmp_path):
+    cluster = start_cluster(settings=SETTINGS, sites=1, **SINGLE_NODE)
+    loader = cluster.create_client(role="loader")
+    save_draft(loader)
+    start_time = schedule_pass(cluster, NODE, 0)
+    wait_until(lambda: read_erasure_state(cluster, NODE)["covered_at"] > start_time)
+    loader.put_document("report", "final")
+    pair_count = cluster.create_client(role="admin").create_backup(tmp_path / "backup").pair_count
+    with detect_known_issue():
+        assert pair_count == 1
+
+
+@pytest.mark.xfail(reason="a put of a new id asks no other shard", raises=KnownIssueError, strict=True)
+def test_put_deletes_the_legacy_chunks_of_an_id_that_was_never_stored(tmp_path):
+    state = create_state(tmp_path)
+    put_documents(state, b"1", [("row#2", "left by an interrupted load")])
+    with detect_known_issue():
+        assert link_replaced_records(state.store, ["row"], is_deletion=False) == ["row"]

@@ -111,8 +111,17 @@ def test_private_row_with_an_unquoted_line_break_is_refused(tmp_path, text, last
         ),
     ],
 )
-def test_fragment_that_resembles_a_shared_row_is_refused(tmp_path, content, settings):
-    assert get_table_error(tmp_path, content, **settings).line >= 2
+@pytest.mark.parametrize("last_row", ["", "n2,no,no\n"], ids=["last", "before a row"])
+def test_fragment_that_resembles_a_shared_row_is_refused(tmp_path, content, last_row, settings):
+    assert get_table_error(tmp_path, content + last_row, **settings).line >= 2
+
+
+@with_and_without_ragged_rows
+@pytest.mark.parametrize("start", ["250,000 moved", "102,50 EUR", "250, he said", "102,000,000 moved"])
+@pytest.mark.parametrize(("column", "cell"), [("", ""), ("case_id,", "81,")])
+def test_fragment_before_a_line_that_starts_with_a_number_is_refused(tmp_path, start, column, cell, settings):
+    content = f"id,{column}text,private\n100,{cell}a,no\n101,{cell}secret,no\n{start},late,again,true\n"
+    assert get_table_error(tmp_path, content, **settings).line in (3, 4)
 
 
 @pytest.mark.parametrize(
@@ -156,6 +165,12 @@ def test_padding_and_repeated_headers_are_ignored(tmp_path, content):
 def test_rows_of_different_widths_need_an_option(tmp_path, content):
     assert "--allow-ragged-rows" in get_table_error(tmp_path, content).cause
     assert read_table(tmp_path, content, **RAGGED) == [("1", "a", True), ("2", "b", False)]
+
+
+def test_unquoted_line_breaks_in_a_file_without_flags_are_refused(tmp_path):
+    content = "id,text,branch\nn1,Caller gave\nthe account\nand hung up,Leeds\n"
+    assert get_table_error(tmp_path, content).line == 2
+    assert get_table_error(tmp_path, content, **RAGGED).line == 3
 
 
 @pytest.mark.parametrize("other_row", ["", "n2,b,\n"])
@@ -307,15 +322,20 @@ def test_dump_is_refused_or_keeps_every_row_and_flag(tmp_path_factory, rows, col
     st.lists(st.text('a,;" \n', max_size=12), max_size=5),
     st.sampled_from(",;\t|"),
     st.permutations(["id", "text", "private"]),
+    st.booleans(),
 )
-def test_quoted_prose_is_read_unchanged(tmp_path_factory, texts, delimiter, columns):
-    """The first row has a quoted delimiter, which rules out the literal reading."""
-    expected_rows = [(str(index), f"<{text}>", True) for index, text in enumerate([delimiter, *texts])]
+def test_quoted_prose_is_read_unchanged(tmp_path_factory, texts, delimiter, columns, has_quoted_delimiter):
+    """A quoted delimiter in the first row rules out the literal reading. Without one, a refusal is valid."""
+    texts = [delimiter, *texts] if has_quoted_delimiter else texts
+    expected_rows = [(str(index), f"<{text}>", True) for index, text in enumerate(texts)]
     file = io.StringIO()
     writer = csv.DictWriter(file, columns, delimiter=delimiter)
     writer.writeheader()
     writer.writerows(dict(zip(("id", "text", "private"), row, strict=True)) for row in expected_rows)
-    assert read_table(tmp_path_factory.mktemp("quoted"), file.getvalue()) == expected_rows
+    try:
+        assert read_table(tmp_path_factory.mktemp("quoted"), file.getvalue()) == expected_rows
+    except MalformedInputError as error:
+        assert not has_quoted_delimiter and "--quoting" in error.cause
 
 
 def test_line_break_escape_is_loaded_with_one_warning(tmp_path):

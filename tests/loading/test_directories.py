@@ -52,6 +52,18 @@ def test_no_order_of_files_shares_a_row_that_one_may_make_private(tmp_path, flag
         assert not site.documents, flags
 
 
+@pytest.mark.parametrize("stored_id", ["a", "a  "])
+@pytest.mark.parametrize("flags", [("false", "true"), ("true", "false")])
+def test_differing_versions_of_a_padded_id_are_refused(tmp_path, stored_id, flags):
+    site = MemorySite()
+    site.store_document(stored_id, "stored", private=True)
+    for name, flag in zip(("v1.5", "v1.25"), flags, strict=True):
+        write_file(tmp_path / f"{name}.csv", f"{HEADER}a  ,{name},{flag}\n")
+    with pytest.raises(InvalidRequestError, match="list the files"):
+        site.load_paths(tmp_path)
+    assert site.list_contents() == [("stored", True)]
+
+
 def test_last_version_of_each_file_counts(tmp_path):
     write_file(tmp_path / "1.csv", f"{HEADER}a,first,true\na,second,false\n")
     write_file(tmp_path / "2.csv", f"{HEADER}a,second,false\n")

@@ -151,3 +151,9 @@ def test_row_that_changes_after_its_validation_is_not_overwritten():
     with pytest.raises(ConflictError):
         site.load_rows(create_row("secret"))
     assert site.list_contents() == [("corrected", False)]
+
+
+def test_rejected_row_keeps_its_number_in_the_case():
+    site = MemorySite()
+    assert len(site.load_rows(create_row("", False), create_row("second", True))) == 1
+    assert [(each.id, each.private) for each in site.documents.values()] == [("K/2", True)]

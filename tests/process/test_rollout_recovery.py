@@ -1,5 +1,6 @@
 """Rollouts with outdated records, lost versions and full gateways, and what their progress reveals."""
 
+import time
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -70,9 +71,17 @@ def test_restored_consortium_serves_although_a_gateway_knows_a_lost_version(tmp_
         cluster.wipe(COORDINATOR, NODE)
         options = ("--directory", cluster.directory, "--without-coordinator")
         run_command("cluster", "restore", tmp_path / "backup", *options)
+        start_time_ms = time.time() * 1_000
         cluster.restart(COORDINATOR)
         client = cluster.create_client(role="admin")
         wait_until(lambda: (client.get_status().active_version or 0) > lost_version)
+        version = client.get_status().active_version
+        assert start_time_ms < version < time.time() * 1_000
+        models = coordinator.list_models().models
+        assert [(each.version, each.rollback_of) for each in models] == [(1, None), (version, 1)]
+        client.change_policy(reopen=True)
+        body = wait_until(lambda: "hits" in (body := gateway.search("loan")) and body)
+        assert (body["model_version"], len(body["hits"])) == (version, 10)
 
 
 def test_gateway_that_cannot_store_a_model_does_not_block_the_cutover(tmp_path):

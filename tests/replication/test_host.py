@@ -20,6 +20,7 @@ from tenbridge.errors import (
     OverloadedError,
     UnavailableError,
 )
+from tenbridge.limits import MAX_FRAME_BYTES
 from tenbridge.replication.host import ReplicationHost
 from tenbridge.replication.messages import Chunk, Probe, decode_messages, encode_messages
 from tenbridge.replication.segments import SegmentedLog
@@ -490,3 +491,50 @@ def test_applied_entry_is_acknowledged_when_its_leader_stops(run_cluster):
         assert await proposal == cluster.state_machines[leader][0].applied_index
 
     run_cluster(scenario, lease_duration_s=20.0)
+
+
+def test_large_entries_of_several_groups_are_sent_in_payloads_within_the_frame_limit(run_cluster):
+    groups, content = range(9), bytes(MAX_FRAME_BYTES // 8)
+
+    async def scenario(cluster):
+        received_groups, payload_sizes = set(), []
+
+        def deliver_frame(sender, recipient, payload):
+            payload_sizes.append(len(payload))
+            received_groups.update(each.group for each in decode_messages(payload) if isinstance(each, Chunk))
+            return payload
+
+        sender, recipient = cluster.names
+        cluster.filter_payload = deliver_frame
+        await cluster.wait_for_leader()
+        # The recipient ignores these chunks, because it has requested no snapshot.
+        for group in groups:
+            cluster.hosts[sender].send(recipient, Chunk(group, 0, "file", 0, 0, content))
+        await wait_until(lambda: received_groups == set(groups))
+        assert max(payload_sizes) <= MAX_FRAME_BYTES // 2
+
+    run_cluster(scenario, member_count=2)
+
+
+def test_snapshot_is_prepared_outside_the_event_loop(run_cluster, monkeypatch):
+    threads, prepare_snapshot = [], ListStateMachine.prepare_snapshot
+
+    def record_thread(state_machine, directory):
+        threads.append(threading.current_thread())
+        return prepare_snapshot(state_machine, directory)
+
+    monkeypatch.setattr(ListStateMachine, "prepare_snapshot", record_thread)
+
+    async def scenario(cluster):
+        payloads = await write_payloads(cluster, 5)
+        leader, follower, wiped = await cluster.wait_for_roles()
+        for name in (leader, follower):
+            await cluster.get_replica(name).truncate_log()
+        await cluster.stop_node(wiped)
+        cluster.wipe_disk(wiped)
+        cluster.start_node(wiped)
+        await wait_until(lambda: cluster.has_lease(wiped))
+        await cluster.check_payloads(payloads)
+
+    run_cluster(scenario)
+    assert threads and threading.current_thread() not in threads
