@@ -45,7 +45,8 @@ gateways kept or lost their disks. In 49 a bank returned late. Five episodes use
 the coordinators were killed or a majority of banks was paused.
 
 None of 28,966 answered searches, of 72,082, had an older version than an earlier answer at any bank. No number named two models, and no version that a surviving disk or a used backup held
-was lost. Each operation added exactly one version, and none of the 24 failed rounds added any. The SDK's retries completed every rollback and upload, so none of those was seen to fail.
+was lost. Each successful operation added exactly one version, and none of the 24 failed rounds added any. Neither did the only failed rollback, whose weights were lost. The SDK's retries
+completed every other rollback and upload.
 
 Removing a bank that a recovery waited for ended the wait. After the loss of every node and of etcd, a 13-digit version passed through rounds, rollbacks, a backup, a restore from nothing, a rolling restart,
 metrics and the console.
