@@ -536,6 +536,57 @@ an upgrade passed. Of the other seven, which lost several disks or restored back
 case deletion on a stale shard lost a moved document, one a 404 at an emptied site, and two only checker errors or the known unknown order of restored
 state. Those three bugs are fixed, but the runs were not repeated. Two differing ids of one run were not traced, and two runs each left one document needlessly private.
 
+## Records, metadata identifiers and the erasure deadline
+
+Records, identifiers in metadata and the explicit `ranking` came with new promises. A separate checker, which is not in this repository, was extended
+from the manual alone. Its workload has uneven keys, concurrent writers, abandoned attempts, late duplicates, rounds, rollbacks and policy changes.
+
+| Promise | Workload | Check |
+|---|---|---|
+| No reader sees a part of a record's put or delete | Records of 1 to 60 chunks are replaced, deleted and made private | Each chunk id is a register, and a put deletes the ids beyond its length. A response has one write per record, and all of its chunks that qualify. |
+| Identifiers are found in the metadata that the caller may see | One field is released at times, and one never. Values are strings, numbers, lists and nested objects. | Hits, counts and `possible_match` notices lie between the certain and the possible matches under the concurrent policies. |
+| A requested ranking is used or refused | About a third of the searches name one, while one site switches `send_terms` | A 400 needs `send_terms` off. |
+| Erasure within `erasure_deadline_s` | The deadline is 60 s, and only one site forces passes | Scans of the other sites' files. The time of a node's own faults does not count. Only uncompressed text is found. |
+| Real text | 60% of the texts are sentences of Banking77, SQuAD and SciFact, without digits, apostrophes or hyphens | Scores, terms and phrases, as for synthetic text |
+
+It named each of 16 violations that were planted in the history of a rehearsal (c511639, 25 s, one fault, no violation). Each run then had 240 s of load, on a shared 32-core
+machine with a load average of 7 to 77 at its start. Unless stated, it had 3 sites of 3 nodes, 2 shards and 2 gateways, and up to three faults of all kinds at a time. Unanswered
+searches include those sent to dead gateways, and the refusals of a hybrid ranking.
+
+| Seed | Commit | Topology and faults | Faults | Versions seen | Write requests | Searches answered | Scores | Recall | Oldest dead text | Result |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 101 | c511639 | | 78 | 6 | 5,904 | 10,247 of 11,981 | 60,276 | 0.988 | 44 s | Passed |
+| 102 | 10374a5 | Three coordinators on etcd | 87 | 17 | 5,888 | 9,836 of 10,907 | 60,177 | 0.999 | 29 s | Passed |
+| 103 | d48d679 | One fault at a time, `min_coverage=0.9` | 24 | 10 | 7,236 | 12,041 of 13,404 | 73,474 | 0.999 | 30 s | Passed |
+| 107 | d48d679 | 2 sites, three contended records each, one node fault at a time | 22 | 28 | 8,508 | 17,112 of 17,538 | 101,386 | 1.000 | 26 s | **Failed** |
+| 106 | d532f42 | 5 sites; faults of three coordinators, etcd, whole sites and single disks | 66 | 14 | 10,555 | 11,837 of 12,346 | 65,951 | 0.998 | 32 s | Passed |
+| 105 | fd8f1b8 | Mostly slow, old, empty and failing disks, and power losses | 75 | 11 | 6,948 | 12,584 of 13,298 | 76,046 | 1.000 | 31 s | Passed |
+| 104 | 10b2f5a | 2 sites of 5 nodes and 5 shards, 2 processes per gateway, two faults at a time | 62 | 8 | 4,377 | 10,682 of 12,129 | 62,065 | 1.000 | 29 s | Passed |
+| 108 | 328fae2 | 7 sites, so with the vocabulary sum; two faults at a time | 67 | 23 | 21,758 | 19,056 of 19,716 | 106,638 | 1.000 | 31 s | Passed |
+
+**Seed 107 found removed chunks in searches: 253 hits, of two writes.** The product is wrong. A follower was cut off, and served under its lease. A put from 30 chunks
+to 1 waited for that lease, as it must. A concurrent put of 12 chunks was acknowledged after 33 ms, and a later search at the other site returned chunks above 12.
+In either order of the two puts, those chunks were removed. A script showed the same on d532f42, and its first row on 328fae2:
+
+| First write, abandoned after 0.15 s | Second write | Acknowledged after | Old chunk in another site's hits |
+|---|---|---|---|
+| A put with fewer chunks | The same, with a new key | 0.03 to 0.22 s | In 3 of 4 trials, for up to 1.2 s |
+| A delete | A put with fewer chunks | 0.17 to 0.19 s | In 2 of 4, for up to 1.5 s |
+| A private put | A put that inherits the flag | 0.02 to 0.18 s | In 1 of 4, for 1.3 s |
+| A put with fewer chunks, a private put or a delete | The same, with the same key for the first | 2.3 to 2.5 s | In 0 of 12 |
+| None | A put with fewer chunks, a private put or a delete | 2.4 to 2.5 s | In 0 of 10 |
+
+Hits appear only if the searches reach the cut-off follower. The other runs, with less contention, did not show it. The run was not repeated.
+
+**The checker was wrong once.** It also flagged a round of seed 107 with one contributor of two. The coordinator's log shows that the other site had no pairs, and so abstained.
+The check now applies the documented threshold to the sites that did not abstain. The script's first control was wrong too: it counted a stale hit after a shared overwrite, which is allowed.
+
+**Three gaps were closed on the way.** Recall was skipped below 20 scanned searches, which seed 102 had; the sample is now three times larger, and a smaller one fails. A put that
+inherits `private` now counts as a private write. The earlier histories were checked again under both rules, with the same verdicts. Overwrites had removed a site's
+training pairs in seed 101, so later runs keep adding pairs.
+
+No run lost a majority of a shard's disks, restored a backup or held legacy chunks.
+
 ## Not covered
 
 Drifting or frozen clocks on real processes (only steps were injected), network traffic for P9, and corpora beyond
