@@ -70,3 +70,16 @@ Three alternating runs, before the check for large entries was added:
 | Upgraded, after both loads of c6df0b5 | 4.99, 5.28, 5.35 | 5.91, 5.36, 5.75 |
 
 The upgraded site started with more rows and was rebuilding its term index, so its times are not comparable. The site spent 110 to 185 µs of CPU time per document.
+
+## A second put overtook the first write's barrier
+
+The promise check found it. A put took a barrier only if it removed a chunk or said `private` itself. While a delete, a shortening put or a private
+put waited for a cut-off follower's lease, a second put of that record had nothing left to hide, and was acknowledged in 0.02 to 0.22 s. Another bank then
+found the old chunks for up to 1.5 s.
+
+| Option | Result |
+|---|---|
+| A barrier for every put, or for every put while any barrier of the shard is pending | Not built. A dead node would stall unrelated puts for 2.75 s, and a new leader does not know its predecessor's barriers. |
+| Every replica remembers, for one barrier wait, the records that its applied entries hid. A put of such a record takes a barrier. | Chosen. Other puts pay one dictionary lookup per chunk. |
+
+A replica that has just opened or installed a database cannot know those records, so all its puts take a barrier for that long.

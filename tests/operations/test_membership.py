@@ -12,7 +12,7 @@ from tenbridge.cluster.descriptions import GatewayDescription, NodeDescription, 
 from tenbridge.cluster.ports import PortReservation
 from tenbridge.cluster.processes import ProcessGroup, spawn_process, stop_groups
 from tenbridge.config import NodeConfig, load_config
-from tenbridge.errors import UnavailableError
+from tenbridge.errors import RecoveryPendingError, UnavailableError
 from tests.operations.support import (
     SETTINGS,
     open_organisation,
@@ -131,16 +131,21 @@ def test_joined_bank_closes_after_losing_its_first_put_and_after_rejoining_with_
     def wait_for_site_count(site_count):
         wait_until(lambda: analyst.search("cash").coverage.site_count == site_count)
 
-    def open_client(role):
-        return Client(site.gateways[0].url, east.load_tokens().secrets[role], east.ca_file)
+    def open_client(role, **options):
+        return Client(site.gateways[0].url, east.load_tokens().secrets[role], east.ca_file, **options)
 
     def check_closure_after_start():
         shutil.rmtree(data_directory)
         with run_site(site, east), open_client("loader") as loader, open_client("admin") as admin:
-            wait_until(lambda: loader.put_documents([{"id": "second", "text": "cash"}]))
-            assert "lost every copy" in admin.get_policy().closed_reason
+            assert "lost every copy" in wait_until(lambda: admin.get_policy().closed_reason)
             wait_until(lambda: admin.get_status().replicas_healthy)
+            with (
+                open_client("loader", write_retry_timeout_s=0) as client,
+                pytest.raises(RecoveryPendingError),
+            ):
+                client.put_documents([{"id": "second", "text": "cash"}])
             admin.change_policy(reopen=True, serve_foreign=True)
+            loader.put_documents([{"id": "second", "text": "cash"}])
             wait_for_site_count(3)
 
     with PortReservation() as reservation:

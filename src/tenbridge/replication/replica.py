@@ -123,6 +123,7 @@ class Replica:
         self._state_machine = state_machine
         self._runtime = runtime
         self.lease = self.core.lease
+        self.barrier_wait_s = timing.barrier_wait_s
         self.is_preferred_leader = self.core.is_preferred_leader
         self.lease_lapse_count = 0
         self._lapsed_expiry = self.lease.granted_expiry

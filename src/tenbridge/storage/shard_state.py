@@ -66,6 +66,7 @@ from tenbridge.storage.commands import (
 )
 from tenbridge.storage.database import DatabaseDirectory, translate_errors
 from tenbridge.storage.document_store import DocumentStore, read_row_table
+from tenbridge.storage.hidden_records import HiddenRecords
 from tenbridge.storage.legacy_restore.marks import mark_deleted_documents
 from tenbridge.storage.legacy_restore.replay import MergeCommand, replay_backup_policy, replay_merge_command
 from tenbridge.storage.private_flags import resolve_private_flags
@@ -130,6 +131,7 @@ class ShardState:
         self.on_change: Callable[[], None] = lambda: None
         self.on_control_change: Callable[[], None] = lambda: None
         self.on_loss_status_change: Callable[[], None] = lambda: None
+        self.hidden_records = HiddenRecords()
         self.directory = DatabaseDirectory(directory)
         try:
             if is_replicated and self.directory.is_marked_corrupt():
@@ -251,6 +253,8 @@ class ShardState:
             self.recovery = ShardRecovery(self.store, self.term_history, self.access_requests)
         self.applied_index, self.applied_term = self.store.applied_index, self.store.applied_term
         self.record = decode_signed(self.control.record, RolloutRecord) if self.control.record else None
+        if self.applied_index:
+            self.hidden_records.add_unknown_ids()
         threading.Thread(target=self.directory.remove_old_generations).start()
 
     def _load_manifests(self) -> None:
@@ -299,6 +303,7 @@ class ShardState:
                 return VersionNotReadyError("the active version changed while the documents were embedded")
             compares_records = not isinstance(command, PutKeepingFlagsCommand)
             features = None
+            self.hidden_records.add_ids(command.ids[index] for index in command.private_indexes)
             if isinstance(command, PutRecordsCommand):
                 self._delete_documents(prepare_put(self.store, self.control.key_epoch, command))
             if isinstance(command, PutKeepingFlagsCommand):
@@ -401,6 +406,7 @@ class ShardState:
         return True
 
     def _delete_documents(self, ids: list[bytes]) -> None:
+        self.hidden_records.add_ids(ids)
         self.store.delete_documents(ids)
         self.access_requests.end_requests(ids, "document_deleted")
 

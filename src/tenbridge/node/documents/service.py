@@ -137,8 +137,11 @@ class DocumentService:
         if effects.needs_split:
             return PutReply(0, needs_split=True)
         first_revision = store.get_revision(_require_result(first_row))
-        if effects.has_removed_chunks and not command.private_indexes:
-            # Those chunks are deleted, so no replica may return them after the acknowledgement.
+        if not command.private_indexes and (
+            effects.has_removed_chunks
+            or replica.state.hidden_records.contains_any(document.id for document in request.documents)
+        ):
+            # No replica may return what this put, or an unacknowledged earlier write, has hidden.
             await replica.log.propose(b"", barrier=True)
         return PutReply(first_revision, effects.linked_indexes)
 

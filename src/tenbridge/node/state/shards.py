@@ -70,6 +70,7 @@ class ShardReplica:
         self.may_reassign_rows = len(members) == 1 or not log.has_current_entry
         # The newest committed entry that each gateway has seen. Gateways may have seen different histories.
         self.witnessed_entries: dict[str, EntryId] = {}
+        state.hidden_records.retention_s = log.barrier_wait_s
         log.core.first_payload = encode_command(StartTermCommand(1 + secrets.randbits(62)))
         self._initial_tail = summarize_log_tail(self._applied_position, log.storage.scan_unapplied_entries())
 
