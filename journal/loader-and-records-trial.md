@@ -39,7 +39,8 @@ Fix 3 costs three lookups per directory level and file. Seconds for 5,000 files 
 
 5. A put or delete through the API keeps the chunks that 0.1.0 stored, because nothing tells them from rows such as `INV#2`. This is a known issue.
 6. Fix 3 does not cover 0.1.0's files, which have no `source`. This is a known issue.
-7. A file that moves to `private=true/` and gains text is rejected, with `--replace-cases` as the remedy. c6df0b5 replaced the shared copy if the file contained its text.
-   That guess selected what was written, so it was not restored. The changelog lists the break.
+7. A file that moved to `private=true/` and gained text was rejected. c6df0b5 replaced the shared copy if the file contained its text, which is a guess that selects what is written.
+   The file now replaces a copy whose `source` is its own absolute path with `private=false/`, if no file is there. A copy with another `source` or none may be an unrelated file's,
+   so that case is still rejected, and the changelog lists it.
 
 The API's deletion of a new file's path succeeds without effect, as for any unknown id; the changelog says so. A dry run does not detect training pairs without a document.

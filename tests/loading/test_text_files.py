@@ -195,8 +195,8 @@ def test_private_file_is_not_shared_under_another_name(tmp_path, options):
 
 @pytest.mark.parametrize(
     ("text", "is_moved", "expected"),
-    [("a", True, [("a", True)]), ("b", True, [("a", False)]), ("b", False, [("a", False), ("b", True)])],
-    ids=["moved", "edited and rejected", "another file"],
+    [("a", True, [("a", True)]), ("b", True, [("b", True)]), ("b", False, [("a", False), ("b", True)])],
+    ids=["moved", "moved and edited", "another file"],
 )
 @pytest.mark.parametrize("is_legacy", [False, True])
 def test_file_that_moves_to_the_private_partition(tmp_path, text, is_moved, expected, is_legacy):
@@ -209,8 +209,26 @@ def test_file_that_moves_to_the_private_partition(tmp_path, text, is_moved, expe
     if is_moved:
         path.unlink()
     write_file(tmp_path / "private=True/report.txt", text)
-    assert len(site.load_paths(tmp_path)) == ((text, True) not in expected)
-    assert site.list_contents() == expected
+    for _ in range(2):
+        assert site.load_paths(tmp_path) == []
+        assert site.list_contents() == expected
+
+
+def test_edited_file_replaces_its_shared_copy_if_each_partition_is_loaded_alone(tmp_path):
+    site, path = MemorySite(), write_file(tmp_path / "private=false/report.txt", "a")
+    site.load_paths(path.parent)
+    path.unlink()
+    assert site.load_paths(write_file(tmp_path / "private=true/report.txt", "a b").parent) == []
+    assert site.list_contents() == [("a b", True)]
+
+
+def test_private_file_keeps_the_shared_namesake_of_another_directory(tmp_path):
+    site, path = MemorySite(), write_file(tmp_path / "jan/private=false/report.txt", "a")
+    site.load_paths(tmp_path / "jan")
+    path.unlink()
+    write_file(tmp_path / "feb/private=true/report.txt", "a b")
+    assert len(site.load_paths(tmp_path / "feb")) == 1
+    assert site.list_contents() == [("a", False)]
 
 
 @pytest.mark.parametrize("argument", ["", "files", "files/a/b", "files/a/b/notes.txt"])

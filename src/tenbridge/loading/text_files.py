@@ -8,6 +8,7 @@ import os
 import secrets
 from collections.abc import Iterator
 from pathlib import Path, PurePosixPath
+from urllib.parse import unquote
 
 from msgspec.structs import replace
 
@@ -16,7 +17,7 @@ from tenbridge.loading.directories import TEXT_SUFFIXES
 from tenbridge.loading.documents import EXPLICIT_CASE_SOURCE, IdSource, InputRow, encode_json, hash_path
 from tenbridge.loading.identifiers import is_within_id_limit
 from tenbridge.loading.inventory import Inventory
-from tenbridge.loading.options import LoadOptions
+from tenbridge.loading.options import LoadOptions, normalize_name
 from tenbridge.loading.stored_rows import StoredRows, get_stored_case_id
 from tenbridge.loading.values import OPPOSITE_FLAGS
 from tenbridge.protocol.api import StoredDocument
@@ -58,6 +59,7 @@ class TextFileResolver:
         for step, condition in (
             (self._match_sources, _FILES),
             (self._match_texts, _UNRESOLVED_FILES),
+            (self._match_shared_partitions, _UNRESOLVED_FILES),
             (self._match_qualified_paths, _UNRESOLVED_FILES),
             (self._resolve_remaining_files, _UNRESOLVED_FILES),
         ):
@@ -115,6 +117,15 @@ class TextFileResolver:
                 if get_stored_case_id(document) in (None, document.id, row.case_id) and stored.has_text(
                     document.id, self._inventory.read_content(row).text
                 ):
+                    self._claim_id(row, document.id, path)
+                    break
+
+    def _match_shared_partitions(self, rows: list[InputRow]) -> None:
+        """A move from `private=false/` to `private=true/` changes a file's flag, and not its identity."""
+        for row, candidates, _ in self._fetch_candidates(rows):
+            sources = {hash_path(file) for file, _ in self._list_shared_locations(row)}
+            for document, path in candidates:
+                if _get_path_hash(document.source) in sources:
                     self._claim_id(row, document.id, path)
                     break
 
@@ -212,16 +223,23 @@ class TextFileResolver:
             other_file = os.path.join(os.path.dirname(file), os.path.basename(stem) + other_suffix)
             if other_suffix != suffix and not os.path.lexists(other_file):
                 paths.append(stem + other_suffix)
-        for directory in PurePosixPath(path).parent.parts if row.private else ():
+        return paths + [each for _, each in self._list_shared_locations(row) if each != path]
+
+    def _list_shared_locations(self, row: InputRow) -> list[tuple[str, str]]:
+        """Return a private file's absolute path and its path below `private=false/`, if no file is there."""
+        path, file = str(row.written_id), os.path.abspath(self._inventory.get_file(row))
+        locations = []
+        for directory in PurePosixPath(file).parent.parts if row.private else ():
             name, _, value = directory.partition("=")
-            if opposite := OPPOSITE_FLAGS.get(value.lower()):
+            is_flag = normalize_name(unquote(name)) == self._options.private_name
+            if is_flag and (opposite := OPPOSITE_FLAGS.get(value.lower())):
                 opposite = (
                     opposite.title() if value.istitle() else opposite.upper() if value.isupper() else opposite
                 )
                 old, new = f"/{directory}/", f"/{name}={opposite}/"
                 if not os.path.lexists(file.replace(old, new)):
-                    paths.append(f"/{path}".replace(old, new)[1:])
-        return paths
+                    locations.append((file.replace(old, new), f"/{path}".replace(old, new)[1:]))
+        return locations
 
     def _get_qualified_path(self, row: InputRow) -> str:
         """Return the path with one directory more. Earlier releases used it as an id."""
