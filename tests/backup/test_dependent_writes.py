@@ -100,7 +100,6 @@ def test_repeated_write_deletes_the_legacy_chunk_that_a_loss_has_revived(cluster
         admin.accept_data_loss()
     elif recovery == "reopen":
         admin.change_policy(reopen=True)
-        loader.put_document(select_split_ids("/2", "")[-1], "accepted by the lost shard")
     assert len(read_state(loader, all_ids)) == 3
     write_rows()
 

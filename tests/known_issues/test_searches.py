@@ -9,7 +9,8 @@ from tenbridge.gateway.search.queries import DEFAULT_TIMEOUT_MS
 from tenbridge.terms.scan import MAX_READ_COUNT
 from tests.known_issues.support import SETTINGS, SINGLE_NODE, KnownIssueError, detect_known_issue
 from tests.process.support import Gateway, put_texts, repeat_in_background
-from tests.terms.support import matches_term
+from tests.terms.support import TermShard, matches_term
+from tests.terms.test_matcher import search_selection
 from tests.terms.test_readings import MISS, classify_term
 
 
@@ -59,8 +60,19 @@ def test_amount_does_not_match_the_last_group_of_a_larger_one():
         ("+375 29 491-19-11", "80294911911"),
         ("6581234567", "8123 4567"),
         ("+44 7700 900123", "+44 7700 900123x12"),
+        ("611 1234", "+3546111234"),
         ("31926819", "60161331926819"),
+        ("11773016-11111018", "HU42117730161111101800000000"),
+        ("\u20ac250,000", "250k"),
+        ("192.168.1.10", "192.168.001.010"),
     ],
 )
 def test_other_spelling_is_a_hit_or_a_possible_match(term, text):
     assert classify_term(term, text) != MISS
+
+
+@pytest.mark.xfail(reason="an IPv6 address is not one identifier", raises=AssertionError, strict=True)
+def test_ipv6_address_in_metadata_is_a_hit_or_a_possible_match(tmp_path):
+    shard, address = TermShard(tmp_path), "2001:db8::8a2e:370:7334"
+    shard.put_text("a note", {"address": address})
+    assert any(search_selection(shard, terms=[address]))

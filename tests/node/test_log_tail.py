@@ -45,8 +45,9 @@ def test_reopening_is_acknowledged_after_a_majority_has_flushed_it(tmp_path):
     site.entry.get_replica_nodes.return_value = ["a", "b", "c"]
     replica = Mock(commit_command=AsyncMock(return_value=msgspec.msgpack.encode(AdminOutcome())))
     replica.state.control.access.policy.revision = 2
-    network, shards = Mock(get_site=lambda _: site), Mock(get_replica=lambda _: replica)
+    network, shards = Mock(get_site=lambda _: site), Mock(get_replica=lambda _: replica, shard_count=1)
     service = PolicyService(network, shards, tmp_path, Mock())
     service._require_announced_restore = service._require_finished_imports = AsyncMock()
+    service._require_chunk_links = AsyncMock()
     asyncio.run(service._commit_action(Mock(), Mock(action=Mock(spec=PolicyUpdate))))
     assert site.call_all.await_count == len(replies)

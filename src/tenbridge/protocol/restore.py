@@ -123,6 +123,8 @@ UPDATE_RECOVERY = Method("update_recovery", RecoveryRequest, ShardReport, Caller
 IMPORT_ENTRIES = Method("import_entries", ImportRequest, int, Caller.OWN_GATEWAY, bulk=True)
 # Served by the shard's leader, also while that shard refuses client writes.
 RELINK_CHUNKS = Method("relink_chunks", RelinkRequest, Empty, Caller.OWN_NODE)
+# Served by the leader of the given shard. Returns once its `RELINK_CHUNKS` calls, if any, have succeeded.
+AWAIT_CHUNK_LINKS = Method("await_chunk_links", int, Empty, Caller.OWN_NODE)
 # Returns the shards that the callee leads and whose import is unfinished.
 LIST_RESTORING_SHARDS = Method("list_restoring_shards", Empty, list[int], Caller.OWN_NODE)
 

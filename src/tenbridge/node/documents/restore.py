@@ -18,6 +18,7 @@ from tenbridge.protocol.data_loss import PolicyCopy
 from tenbridge.protocol.documents import Document
 from tenbridge.protocol.method import Empty, Identity
 from tenbridge.protocol.restore import (
+    AWAIT_CHUNK_LINKS,
     CONFIRM_OPEN_SITE,
     FINAL_STATUSES,
     IMPORT_ENTRIES,
@@ -67,6 +68,7 @@ class RestoreService:
         network.register(RESTORE_POLICY, self._restore_policy)
         network.register(CONFIRM_OPEN_SITE, self._confirm_open_site)
         network.register(LIST_RESTORING_SHARDS, self._list_restoring_shards)
+        network.register(AWAIT_CHUNK_LINKS, self._await_chunk_links)
         tasks.run_periodically(
             self._advance_recoveries,
             CHECK_INTERVAL_S,
@@ -154,13 +156,19 @@ class RestoreService:
     async def _list_restoring_shards(self, caller: Identity, request: Empty) -> list[int]:
         return [each.shard for each in self._list_blocked_leaders() if each.state.recovery.state.is_restoring]
 
+    async def _await_chunk_links(self, caller: Identity, shard: int) -> Empty:
+        replica = await self._confirm_leader(shard)
+        if replica.state.recovery.refuses_writes:
+            await self._revived_chunks.link_parent_records(replica)
+        return Empty()
+
     def _list_blocked_leaders(self) -> list[ShardReplica]:
         replicas = self._shards.replicas.values()
         return [each for each in replicas if each.log.is_leader and each.state.recovery.refuses_writes]
 
     async def _advance_recoveries(self) -> None:
         if self._shards.policy.closed_reason:
-            # A reopening returns before the recoveries end, so their links must precede it.
+            # The intact shards accept repeated writes before the recoveries end, and need the links then.
             replicas = [
                 each for each in self._list_blocked_leaders() if not each.state.recovery.state.is_restoring
             ]

@@ -13,7 +13,7 @@ from pathlib import Path
 import msgspec
 
 from tenbridge.clock import read_clock
-from tenbridge.errors import ConflictError, UnavailableError
+from tenbridge.errors import ConflictError, TenbridgeError, UnavailableError
 from tenbridge.node.state.data_loss import NODE_TIMEOUT_S, is_policy_flushed
 from tenbridge.node.state.shards import LocalShards
 from tenbridge.protocol.admin_api import PolicyResponse
@@ -37,7 +37,7 @@ from tenbridge.protocol.policy import (
     SitePolicy,
     TokensReply,
 )
-from tenbridge.protocol.restore import LIST_RESTORING_SHARDS
+from tenbridge.protocol.restore import AWAIT_CHUNK_LINKS, LIST_RESTORING_SHARDS
 from tenbridge.security.quotas import QuotaLedger
 from tenbridge.service import FALLBACK_INTERVAL_S, TaskSet
 from tenbridge.storage.access_state import AccessState
@@ -97,6 +97,8 @@ class PolicyService:
         if is_reopening:
             await self._require_announced_restore()
             await self._require_finished_imports()
+            if (await self._read_state()).policy.closed_reason is not None:
+                await asyncio.gather(*map(self._require_chunk_links, range(self._shards.shard_count)))
         command = AdminCommand(request.key, request.action)
         replica = self._shards.get_replica(0)
         outcome = await replica.commit_command(command, barrier=True)
@@ -142,6 +144,16 @@ class PolicyService:
                 f"shards={shards} hold only a part of a backup; run `tenbridge backup restore` again, or "
                 "abandon the restore with `tenbridge backup accept-loss`"
             )
+
+    async def _require_chunk_links(self, shard: int) -> None:
+        """Until the links exist, a delete or a private flag of `ID` misses a revived chunk `ID#N`."""
+        try:
+            await self._site.call_leader(shard, AWAIT_CHUNK_LINKS, shard, NODE_TIMEOUT_S)
+        except TenbridgeError as error:
+            raise UnavailableError(
+                f"shard={shard} has not yet listed the legacy chunks that a loss may have revived; "
+                f"it must have a leader before the site reopens: {error.detail}"
+            ) from error
 
     async def _read_state(self) -> AccessState:
         replica = self._shards.get_replica(0)
