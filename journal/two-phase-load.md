@@ -54,3 +54,14 @@ A dry run of 2.6 GB (5 million rows) took 143 s, with 136 MiB of memory and 3.1 
 
 Splitting was most of the first phase for long rows, and 60% of the profile was the search for a chunk's last word boundary in 1,000 characters. It now searches the last 32 first. That search fell from 2.6 s to
 1.2 s under the profiler, in two single runs under different load. The chunks were the same for 20,000 random texts.
+
+## On an idle machine
+
+Commit db4314d against c6df0b5, alternately, with 3 nodes and 4 shards on 32 cores. Each run checked the stored count.
+
+| Input | c6df0b5, s | Two phases, s | The loader's CPU time, s | Peak memory, MiB |
+|---|---|---|---|---|
+| 600 MB, 1.1M short rows | 221, 212, 208 | 85, 96, 86 | 191 to 203, now 68 to 75 | 118, now 141 |
+| 400 MB, 229,393 chunks | 62, 55, 68 | 36, 46, 45 | 58 to 71, now 25 to 32 | 198, now 149 |
+
+Both versions are limited by the loader's one core. A 10 GB input was only validated, not written, so its rate against c6df0b5 is not measured.
