@@ -587,6 +587,21 @@ training pairs in seed 101, so later runs keep adding pairs.
 
 No run lost a majority of a shard's disks, restored a backup or held legacy chunks.
 
+## After the fix of the second put
+
+All on 253c838, beside a CI run and other work, at a load average of 25 to 61.
+
+| Run | Faults | Searches answered | Result |
+|---|---|---|---|
+| The script above | | | No old chunk in 12 trials. Every second write took 2.3 to 2.5 s. |
+| Seed 107, with unchanged options and checker | 22 | 18,359 of 20,027 | Passed |
+| `tests.faults run --seed 27 ... --slow-disks` | 77 | 60,968 of 67,025 | No violation; 49 of 432 waiting searches were late or failed |
+| `tests.faults run --seed 26 ... --gateway-processes 3` | 45 | 21,479 of 22,159 | **Failed `deadlines`:** 19 of 95, against the new limit of 15% |
+
+The 19 searches are one burst at one gateway, during a partition. All have the right partial answer, after 360 ms instead of 300. A gateway ends its fan-out
+15 ms before that timeout, so it was delayed by 75 ms. The machine's load is the likely cause, but that is not proven. The run was not repeated, and nothing was
+changed. A short run of seed 1 had failed the same check earlier, at a load average near 60, with 27 of 55.
+
 ## Not covered
 
 Drifting or frozen clocks on real processes (only steps were injected), network traffic for P9, and corpora beyond
