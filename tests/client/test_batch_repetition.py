@@ -1,14 +1,16 @@
 """A batch repeats the searches that lack a site. The gateway and the clock are simulated."""
 
 import json
+import random
 from types import SimpleNamespace
 
 import httpx
 import pytest
 
-from tenbridge.client import search_retries
+from tenbridge.client import search_retries, session
 from tenbridge.client.gateway import search_batch
 from tenbridge.client.session import Session, Sleep
+from tenbridge.limits import MAX_BATCH_SEARCHES
 from tests.client.test_clients import create_search_reply
 from tests.support.commands import run_command
 
@@ -21,8 +23,10 @@ def create_results(searches, reasons, took_ms=1):
     return {"results": [{"response": response | {"request_id": each["query"]}} for each in searches]}
 
 
-@pytest.fixture
-def run_batch(monkeypatch):
+@pytest.fixture(params=range(8), ids="seed-{}".format)
+def run_batch(monkeypatch, request):
+    monkeypatch.setattr(session, "random", random.Random(request.param))
+
     def run_simulation(list_failures, search_ms=1):
         """`list_failures(queries, time_s)` returns the reasons by site for one request."""
         run = SimpleNamespace(time_s=0.0, request_sizes=[])
@@ -75,8 +79,18 @@ def test_brief_outage_leaves_no_site_missing(run_batch):
 
 
 def test_slow_site_is_searched_again_after_a_long_outage(run_batch):
-    run = run_batch(lambda queries, time_s: {"b": "timeout"} if time_s < 8 or len(queries) > 8 else {}, 120)
-    assert run.missing_sites[0] == ["b"] and run.missing_sites[-320:] == [[]] * 320
+    outage_groups = set()
+
+    def list_failures(queries, time_s):
+        if time_s < 8:
+            outage_groups.add(int(queries[0]) // MAX_BATCH_SEARCHES)
+        return {"b": "timeout"} if time_s < 8 or len(queries) > 8 else {}
+
+    run = run_batch(list_failures, 120)
+    # The backoff's jitter decides how many groups start during the outage. Every later group is complete.
+    later_searches = run.missing_sites[(max(outage_groups) + 1) * MAX_BATCH_SEARCHES :]
+    assert run.missing_sites[0] == ["b"]
+    assert len(later_searches) >= 4 * MAX_BATCH_SEARCHES and not any(later_searches)
 
 
 def test_search_that_always_times_out_does_not_affect_the_others(run_batch):
