@@ -8,7 +8,7 @@ import numpy as np
 from benchmarks.accuracy import AccuracyChecker
 from benchmarks.analysis import analyze_searches
 from benchmarks.api import ClusterApi
-from benchmarks.attribution import attribute_slowest_searches
+from benchmarks.attribution import attribute_slowest_searches, compute_time_budgets, list_traced_searches
 from benchmarks.corpus import get_corpus
 from benchmarks.ground_truth import (
     REQUEST_FILE_NAME,
@@ -67,8 +67,13 @@ class Evaluation:
             window.resources = sum_usage(usage_paths, window.start_time, window.duration_s)
         report = create_report(window, self._analysis, accuracy, writes)
         if window.options.trace_share:
-            searches = read_records(directory.glob("searches-*"), SearchRecord)
-            report = msgspec.structs.replace(report, slowest_causes=attribute_slowest_searches(searches))
+            searches = list_traced_searches(
+                record
+                for path in directory.glob("searches-*")
+                for record in read_records([path], SearchRecord)
+            )
+            report.slowest_causes = attribute_slowest_searches(searches)
+            report.time_budgets = compute_time_budgets(searches)
         (directory / REPORT_FILE_NAME).write_bytes(msgspec.json.format(msgspec.json.encode(report)))
         if not report.violation_counts:
             for pattern in ("searches-*", "model-*", "truth-*"):

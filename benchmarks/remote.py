@@ -21,9 +21,11 @@ from benchmarks.corpus import compute_site_sizes
 from benchmarks.evaluation import Evaluation
 from benchmarks.faults import pause_at_random
 from benchmarks.ground_truth import REQUEST_FILE_NAME, TruthRequest, write_ground_truth
+from benchmarks.machine_counters import read_machine_counters
 from benchmarks.parallel import WHOLE_SITE
 from benchmarks.preparation import get_bulk_range, load_documents
 from benchmarks.profiles import PROFILES
+from benchmarks.progress import sample_progress
 from benchmarks.resources import ResourceMonitor, UsageSample
 from benchmarks.run import configure_process, publish_report
 from benchmarks.search_features import FeatureBenchmark
@@ -51,7 +53,15 @@ def monitor_processes(arguments: argparse.Namespace) -> None:
         while time.monotonic() < deadline:
             time.sleep(1)
             monitor.take_sample()
-            print(msgspec.json.encode(UsageSample(time.time(), monitor.get_usage())).decode())
+            sample = UsageSample(time.time(), monitor.get_usage(), read_machine_counters(roles))
+            print(msgspec.json.encode(sample).decode())
+
+
+def record_progress(arguments: argparse.Namespace) -> None:
+    """Print every site's progress in building model versions, every few seconds."""
+    with ClusterApi(read_cluster(arguments.cluster_file)) as api:
+        for sample in sample_progress(api, arguments.duration):
+            print(msgspec.json.encode(sample).decode())
 
 
 def compute_truth(arguments: argparse.Namespace) -> None:
@@ -83,6 +93,7 @@ def main() -> None:
     functions = {
         "load": load_site,
         "monitor": monitor_processes,
+        "progress": record_progress,
         "truth": compute_truth,
         "report": finish_report,
         "features": time_features,
@@ -97,7 +108,7 @@ def main() -> None:
         "--loaded-documents", type=parse_count, help="--documents of an earlier load"
     )
     parsers["load"].add_argument("--metadata", action="store_true", help="add fields for filters")
-    for name in ("load", "truth", "features"):
+    for name in ("load", "progress", "truth", "features"):
         parsers[name].add_argument("--cluster-file", type=Path, required=True)
     for name in ("load", "truth"):
         parsers[name].add_argument("--site", type=int, required=True, help="position in cluster.json")
@@ -108,7 +119,8 @@ def main() -> None:
         add_jobs_argument(parsers[name])
     for role in ("node", "gateway", "coordinator"):
         parsers["monitor"].add_argument(f"--{role}", type=int, nargs="*", default=[], metavar="PID")
-    parsers["monitor"].add_argument("--duration", type=parse_positive, required=True, help="seconds")
+    for name in ("monitor", "progress"):
+        parsers[name].add_argument("--duration", type=parse_positive, required=True, help="seconds")
     parsers["monitor"].add_argument("--no-pauses", action="store_true")
     arguments = parser.parse_args()
     configure_process()

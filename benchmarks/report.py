@@ -49,6 +49,7 @@ class Report(Struct, kw_only=True):
     ndcg_at_10: dict[str, float | None]
     hedge_extra_load: dict[str, float]
     slowest_causes: dict[str, float] = {}
+    time_budgets: dict[str, dict[str, float]] = {}
     cpu_ms_per_query: dict[str, float]
     index_bytes_per_document_replica: float | None
     window: Window

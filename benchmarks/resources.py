@@ -26,10 +26,14 @@ class ResourceUsage(Struct, kw_only=True):
 
 
 class UsageSample(Struct):
-    """A line of a usage file: what one machine's servers have used up to the Unix time `time`."""
+    """A line of a usage file: what one machine's servers have used up to the Unix time `time`.
+
+    `machine` holds the counters of machine_counters.py.
+    """
 
     time: float
     usage: ResourceUsage
+    machine: dict[str, float] = {}
 
 
 class ResourceMonitor:
@@ -85,15 +89,20 @@ class ResourceMonitor:
         )
 
 
+def read_usage_samples(path: Path) -> list[UsageSample]:
+    return msgspec.json.Decoder(UsageSample).decode_lines(path.read_bytes().rpartition(b"\n")[0])
+
+
+def select_interval_ends(samples: list[UsageSample], start_time: float, end_time: float) -> list[UsageSample]:
+    return [min(samples, key=lambda sample: abs(sample.time - each)) for each in (start_time, end_time)]
+
+
 def sum_usage(paths: Iterable[Path], start_time: float, duration_s: float) -> ResourceUsage:
     """Add up the usage files of several machines, from the samples nearest to the ends of the window."""
     total = ResourceUsage(cpu_s={}, peak_resident_bytes=0, peak_anonymous_bytes=0)
     for path in paths:
-        samples = msgspec.json.Decoder(UsageSample).decode_lines(path.read_bytes().rpartition(b"\n")[0])
-        first, last = (
-            min(samples, key=lambda sample: abs(sample.time - end_time)).usage
-            for end_time in (start_time, start_time + duration_s)
-        )
+        ends = select_interval_ends(read_usage_samples(path), start_time, start_time + duration_s)
+        first, last = (sample.usage for sample in ends)
         for role, seconds in last.cpu_s.items():
             total.cpu_s[role] = total.cpu_s.get(role, 0) + seconds - first.cpu_s.get(role, 0)
         total.stolen_s += last.stolen_s - first.stolen_s

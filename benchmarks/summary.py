@@ -33,6 +33,7 @@ def format_report(report: Report) -> str:
         "around cutover": _format_latency(report.cutover_latency),
         "misses": _format_values(report.miss_reasons),
         "slowest 1%": _format_values(report.slowest_causes),
+        **{f"{name}, ms": _format_values(budget) for name, budget in report.time_budgets.items()},
         "driver send lag": _format_latency(report.send_lag),
         "puts": _format_latency(report.put_latency),
         "deletes": _format_latency(report.delete_latency),
