@@ -48,10 +48,46 @@ typedef struct {
 
 static inline size_t count_blocks(size_t size) { return (size + CHECKSUM_BLOCK_BYTES - 1) / CHECKSUM_BLOCK_BYTES; }
 
+#ifdef __x86_64__
+/* Assembly, because the intrinsic cannot be inlined into code that is compiled for every x86-64 CPU. */
+static inline uint64_t extend_crc32c(uint64_t state, const char *bytes) {
+    __asm__("crc32q %1, %0" : "+r"(state) : "m"(*(const char(*)[8])bytes));
+    return state;
+}
+
+/* One CRC32C per cache line, so that their latencies overlap. The odd factors keep any change of one CRC visible. */
+static inline uint32_t compute_block_crc32c(const char *bytes, size_t block) {
+    enum { LINE_BYTES = 64, LINE_COUNT = CHECKSUM_BLOCK_BYTES / LINE_BYTES };
+    uint32_t checksum = 0;
+#pragma GCC unroll 4
+    for (size_t line = 0; line < LINE_COUNT; line++) {
+        uint64_t state = (uint32_t)~block;
+#pragma GCC unroll 8
+        for (size_t offset = 0; offset < LINE_BYTES; offset += 8) state = extend_crc32c(state, bytes + line * LINE_BYTES + offset);
+        checksum = checksum * UINT32_C(0x9e3779b1) + (uint32_t)state;
+    }
+    return checksum;
+}
+#endif
+
+/* The result depends on the CPU, so it is never stored. Without a CRC32C instruction, `compute_checksum` is faster. */
 static inline uint32_t compute_block_checksum(const char *content, size_t size, size_t block) {
     size_t offset = block * CHECKSUM_BLOCK_BYTES;
-    return size - offset < CHECKSUM_BLOCK_BYTES ? compute_checksum(content + offset, size - offset, block)
-                                                : compute_checksum(content + offset, CHECKSUM_BLOCK_BYTES, block);
+    if (__builtin_expect(size - offset < CHECKSUM_BLOCK_BYTES, false)) return compute_checksum(content + offset, size - offset, block);
+#ifdef __x86_64__
+    if (__builtin_expect(__builtin_cpu_supports("sse4.2"), true)) return compute_block_crc32c(content + offset, block);
+#endif
+    return compute_checksum(content + offset, CHECKSUM_BLOCK_BYTES, block);
+}
+
+/* Prefetches `address`, and all that `verify_blocks` reads for it. */
+static inline void prefetch_block(const BlockChecksums *blocks, const void *address) {
+    __builtin_prefetch(address);
+    if (!blocks->checksums) return;
+    size_t block = ((const char *)address - blocks->content) / CHECKSUM_BLOCK_BYTES;
+    for (size_t offset = 0; offset < CHECKSUM_BLOCK_BYTES; offset += 64)
+        __builtin_prefetch(blocks->content + block * CHECKSUM_BLOCK_BYTES + offset);
+    __builtin_prefetch(blocks->checksums + block);
 }
 
 /* Call it after reading [start, stop), so that it also detects damage during the read. */
