@@ -11,7 +11,14 @@ from tenbridge.protocol.data_loss import PositionReport
 from tenbridge.protocol.documents import compute_shard
 from tests.backup.support import read_gateway_file, wait_for_policy_copy
 from tests.backup.test_generations import copy_disk, install_disk
-from tests.backup.test_running_restore import create_clients, empty_nodes, read_state, wait_for_closure
+from tests.backup.test_running_restore import (
+    create_clients,
+    empty_nodes,
+    list_frames,
+    post_frames,
+    read_state,
+    wait_for_closure,
+)
 from tests.process.support import apply_patches, create_cluster
 from tests.records.support import create_legacy_lines
 from tests.support import wait_until
@@ -51,12 +58,16 @@ def wait_for_lost_shard_position(cluster, admin):
     )
 
 
-def is_put_refused(client, record_id):
-    try:
-        client.put_document(record_id, "secret")
-    except UnavailableError:
-        return True
-    return False
+def check_refused_writes(cluster, private_id, deleted_id):
+    """An acknowledgement would claim that the recovering shard no longer holds their chunks."""
+    client = cluster.create_client(role="loader", write_retry_timeout_s=0)
+    with ThreadPoolExecutor() as pool:
+        futures = [
+            pool.submit(client.put_document, private_id, "secret", private=True),
+            pool.submit(client.delete_document, deleted_id),
+            pool.submit(client.delete_cases, ["case"]),
+        ]
+    assert all(isinstance(each.exception(), UnavailableError) for each in futures)
 
 
 @pytest.mark.parametrize("recovery", ["restore", "keep", "accept", "reopen"])
@@ -84,19 +95,20 @@ def test_repeated_write_deletes_the_legacy_chunk_that_a_loss_has_revived(cluster
     write_rows()
     if recovery == "restore":
         empty_nodes(cluster, LOST_NODE)
+        assert set(post_frames(cluster, list_frames(tmp_path / "second")[:-1])) == {200}
+        check_refused_writes(cluster, *row_ids)
         admin.restore_backup(tmp_path / "second")
     else:
         admin.create_backup(tmp_path / "second")
         wait_for_lost_shard_position(cluster, admin)
         install_disk(cluster, LOST_NODE, stale_disk)
-        with apply_patches(*["delay_parent_scan"] if recovery == "reopen" else []):
+        with apply_patches(*["delay_parent_scan"] if recovery != "keep" else []):
             cluster.restart(LOST_NODE)
         wait_for_closure(cluster)
     if recovery == "keep":
         admin.restore_backup(tmp_path / "second", keep_shards=[LOST_SHARD])
     elif recovery == "accept":
-        client = cluster.create_client(role="loader", write_retry_timeout_s=0)
-        wait_until(lambda: is_put_refused(client, private_id))
+        check_refused_writes(cluster, *row_ids)
         admin.accept_data_loss()
     elif recovery == "reopen":
         admin.change_policy(reopen=True)

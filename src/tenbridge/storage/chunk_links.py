@@ -7,7 +7,8 @@ legacy chunks only for the ids that the write's shard reports as linked:
 - Upgraded and restored rows have no links. The write that replaces such a row links its id until the gateway
   has deleted the chunks, so a retry after a failure still finds them.
 - A shard that returns to an earlier state can hold chunks again that a record's write has deleted. Before it
-  accepts writes, it links their parent ids until their next write.
+  accepts writes, it links their parent ids until their next write. While the site is closed, the writes of
+  other shards wait for those links.
 """
 
 from tenbridge.protocol.documents import hash_document_id
@@ -62,6 +63,14 @@ def link_replaced_records(store: DocumentStore, ids: list[str], *, is_deletion: 
             store.write_entry(_LINK + digest, _PENDING)
         linked_ids.append(record_id)
     return linked_ids
+
+
+def may_lack_links(store: DocumentStore, ids: list[str]) -> bool:
+    """Return whether another shard's loss can revive a legacy chunk of one of `ids` that has no link."""
+    if store.loss_generation or not _count_legacy_rows(store):
+        return bool(store.loss_generation and ids)
+    digests = [hash_document_id(each.encode()) for each in ids]
+    return bool(store.find_rows(ids)) or any(each is not None for each in store.read_tombstones(digests))
 
 
 def _count_legacy_rows(store: DocumentStore) -> int:

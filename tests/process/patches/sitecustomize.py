@@ -32,7 +32,7 @@ def delay_parent_scan():
 
     def scan_slowly(snapshot):
         time.sleep(restore.CALL_TIMEOUT_S + 1)
-        return scan_parent_ids(snapshot)
+        yield from scan_parent_ids(snapshot)
 
     revived_chunks.scan_parent_ids = scan_slowly
 

@@ -120,6 +120,7 @@ class RestoreService:
                 idempotency_keys=request.idempotency_keys,
             )
             if documents:
+                await self._revived_chunks.link_imported_chunks(each.id for each in documents)
                 await self._add_documents(command, replica, documents)
             if await replica.commit_command(command):
                 return len(documents)
@@ -158,7 +159,7 @@ class RestoreService:
 
     async def _await_chunk_links(self, caller: Identity, shard: int) -> Empty:
         replica = await self._confirm_leader(shard)
-        if replica.state.recovery.refuses_writes:
+        if replica.state.recovery.refuses_writes and replica.state.recovery.state.phase != "importing":
             await self._revived_chunks.link_parent_records(replica)
         return Empty()
 

@@ -6,15 +6,16 @@ may be intact, and would then not look for them when the operator repeats the wr
 
 import asyncio
 from collections import defaultdict
+from collections.abc import Iterable
 
 from tenbridge.node.state.shards import LocalShards, ShardReplica
+from tenbridge.protocol.chunk_ids import get_parent_id
 from tenbridge.protocol.documents import compute_digest_shard, hash_document_id
 from tenbridge.protocol.method import Empty, Identity
 from tenbridge.protocol.restore import RELINK_CHUNKS, RelinkRequest
 from tenbridge.service import TaskSet
 from tenbridge.storage.chunk_index import scan_parent_ids
 from tenbridge.storage.commands import RelinkChunksCommand
-from tenbridge.storage.rows import RowSnapshot
 from tenbridge.transport.network import Network
 
 CALL_TIMEOUT_S = 30.0
@@ -36,12 +37,18 @@ class RevivedChunkService:
         state = replica.state.recovery.revision, replica.rows.row_count, self._shards.policy.closure_revision
         job_state, task = self._jobs.get(replica.shard, (None, None))
         if task is None or job_state != state or (task.done() and task.exception()):
-            task = self._tasks.spawn(self._send_links(replica.rows), "link the records of revived chunks")
+            links = self._send_links(scan_parent_ids(replica.rows))
+            task = self._tasks.spawn(links, "link the records of revived chunks")
             self._jobs[replica.shard] = state, task
         await asyncio.shield(task)
 
-    async def _send_links(self, snapshot: RowSnapshot) -> None:
-        digests = await asyncio.to_thread(_group_parent_digests, snapshot, self._shards.shard_count)
+    async def link_imported_chunks(self, ids: Iterable[str]) -> None:
+        """Call it before saving `ids`, so that an importing shard never holds a chunk without a link."""
+        if parent_ids := set(filter(None, map(get_parent_id, ids))):
+            await self._send_links(parent_ids)
+
+    async def _send_links(self, parent_ids: Iterable[str]) -> None:
+        digests = await asyncio.to_thread(_group_digests, parent_ids, self._shards.shard_count)
         await asyncio.gather(*map(self._send_shard_links, digests, digests.values()))
 
     async def _send_shard_links(self, shard: int, digests: list[bytes]) -> None:
@@ -57,9 +64,9 @@ class RevivedChunkService:
         return Empty()
 
 
-def _group_parent_digests(snapshot: RowSnapshot, shard_count: int) -> dict[int, list[bytes]]:
+def _group_digests(parent_ids: Iterable[str], shard_count: int) -> dict[int, list[bytes]]:
     digests_by_shard = defaultdict(list)
-    for parent_id in scan_parent_ids(snapshot):
+    for parent_id in parent_ids:
         digest = hash_document_id(parent_id.encode())
         digests_by_shard[compute_digest_shard(digest, shard_count)].append(digest)
     return digests_by_shard

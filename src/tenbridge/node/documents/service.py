@@ -158,6 +158,7 @@ class DocumentService:
         documents = request.documents
         await self._control.update_shard_record(replica)
         replica.require_writable()
+        await self._loss_guard.require_record_links(replica, [document.id for document in documents])
         vectors, features = await self.embed_documents(replica, [document.text for document in documents])
         ids = [document.id.encode() for document in documents]
         private_indexes = [index for index, document in enumerate(documents) if document.private]
@@ -208,6 +209,8 @@ class DocumentService:
         replica = self._shards.get_replica(request.shard)
         replica.require_leadership()
         replica.require_witnessed_entries(caller.name)
+        replica.require_writable()
+        await self._loss_guard.require_record_links(replica, request.ids)
         await replica.commit_command(command, barrier=True)
         effects = read_effects(replica.state.store, replica.state.control.key_epoch, request.key)
         return DeleteReply(effects.linked_indexes, effects.needs_split)

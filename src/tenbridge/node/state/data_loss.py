@@ -8,12 +8,14 @@ record: another shard is lost if the id exists. Shard 0 is lost if another shard
 record lists the site as initialized. The gateways store the id too, for records that predate that list.
 """
 
+import asyncio
 import time
 from collections.abc import Iterable
 
 from msgspec.structs import replace
 
-from tenbridge.errors import PermissionDeniedError, UnavailableError
+from tenbridge.clock import read_clock
+from tenbridge.errors import PermissionDeniedError, TenbridgeError, UnavailableError
 from tenbridge.node.state.shards import LocalShards, ShardReplica
 from tenbridge.protocol.data_loss import (
     CLOSE_SITE,
@@ -30,9 +32,11 @@ from tenbridge.protocol.data_loss import (
 from tenbridge.protocol.generations import get_generation
 from tenbridge.protocol.method import Empty, Identity
 from tenbridge.protocol.policy import READ_POLICY, SitePolicy
+from tenbridge.protocol.restore import AWAIT_CHUNK_LINKS
 from tenbridge.protocol.site import READ_LOCAL_WITNESS
 from tenbridge.protocol.versions import RolloutRecord
 from tenbridge.service import FALLBACK_INTERVAL_S, TaskSet
+from tenbridge.storage.chunk_links import may_lack_links
 from tenbridge.storage.commands import (
     CloseSiteCommand,
     RecordLossCommand,
@@ -55,10 +59,27 @@ async def is_policy_flushed(site: SiteClient, min_revision: int) -> bool:
     return 2 * flushed_count > len(site.entry.get_replica_nodes(0))
 
 
+async def require_chunk_links(site: SiteClient) -> None:
+    """Until the links exist, a delete or a private flag of `ID` misses a revived chunk `ID#N`."""
+
+    async def require_shard_links(shard: int) -> None:
+        try:
+            await site.call_leader(shard, AWAIT_CHUNK_LINKS, shard, NODE_TIMEOUT_S)
+        except TenbridgeError as error:
+            raise UnavailableError(
+                f"shard={shard} has not yet listed the legacy chunks that a loss may have revived; "
+                f"that needs a leader: {error.detail}"
+            ) from error
+
+    await asyncio.gather(*map(require_shard_links, range(site.entry.shard_count)))
+
+
 class DataLossGuard:
     def __init__(self, network: Network, shards: LocalShards, tasks: TaskSet) -> None:
         self._site = network.get_site(network.identity.site)
         self._shards = shards
+        # The last closure after which every shard has sent its chunk links.
+        self._linked_closure_revision = -1
         network.register(CLOSE_SITE, lambda _, loss: self._commit_closure(loss))
         network.register(VERIFY_SITE_ID, self._verify_site_id)
         network.register(READ_NODE_HISTORY, self._read_history)
@@ -104,6 +125,17 @@ class DataLossGuard:
                 f"the site may hold deleted documents, because {reason}; "
                 "only the role loader can read until `tenbridge policy reopen`"
             )
+
+    async def require_record_links(self, replica: ShardReplica, ids: list[str]) -> None:
+        """Call it before a write of `ids`. A site reopens only after all shards have sent their links."""
+        control = self._shards.replicas.get(0)
+        if control and control.log.has_lease(read_clock()) and not self._shards.policy.closed_reason:
+            return
+        if may_lack_links(replica.state.store, ids):
+            policy = await self._read_policy()
+            if policy.closed_reason and policy.closure_revision != self._linked_closure_revision:
+                await require_chunk_links(self._site)
+                self._linked_closure_revision = policy.closure_revision
 
     async def detect_shard_loss(self, replica: ShardReplica, record: RolloutRecord) -> None:
         """Close the site if the shard has lost data. Call it before the shard adopts `record`."""

@@ -13,8 +13,8 @@ from pathlib import Path
 import msgspec
 
 from tenbridge.clock import read_clock
-from tenbridge.errors import ConflictError, TenbridgeError, UnavailableError
-from tenbridge.node.state.data_loss import NODE_TIMEOUT_S, is_policy_flushed
+from tenbridge.errors import ConflictError, UnavailableError
+from tenbridge.node.state.data_loss import NODE_TIMEOUT_S, is_policy_flushed, require_chunk_links
 from tenbridge.node.state.shards import LocalShards
 from tenbridge.protocol.admin_api import PolicyResponse
 from tenbridge.protocol.administration import (
@@ -37,7 +37,7 @@ from tenbridge.protocol.policy import (
     SitePolicy,
     TokensReply,
 )
-from tenbridge.protocol.restore import AWAIT_CHUNK_LINKS, LIST_RESTORING_SHARDS
+from tenbridge.protocol.restore import LIST_RESTORING_SHARDS
 from tenbridge.security.quotas import QuotaLedger
 from tenbridge.service import FALLBACK_INTERVAL_S, TaskSet
 from tenbridge.storage.access_state import AccessState
@@ -98,7 +98,7 @@ class PolicyService:
             await self._require_announced_restore()
             await self._require_finished_imports()
             if (await self._read_state()).policy.closed_reason is not None:
-                await asyncio.gather(*map(self._require_chunk_links, range(self._shards.shard_count)))
+                await require_chunk_links(self._site)
         command = AdminCommand(request.key, request.action)
         replica = self._shards.get_replica(0)
         outcome = await replica.commit_command(command, barrier=True)
@@ -144,16 +144,6 @@ class PolicyService:
                 f"shards={shards} hold only a part of a backup; run `tenbridge backup restore` again, or "
                 "abandon the restore with `tenbridge backup accept-loss`"
             )
-
-    async def _require_chunk_links(self, shard: int) -> None:
-        """Until the links exist, a delete or a private flag of `ID` misses a revived chunk `ID#N`."""
-        try:
-            await self._site.call_leader(shard, AWAIT_CHUNK_LINKS, shard, NODE_TIMEOUT_S)
-        except TenbridgeError as error:
-            raise UnavailableError(
-                f"shard={shard} has not yet listed the legacy chunks that a loss may have revived; "
-                f"it must have a leader before the site reopens: {error.detail}"
-            ) from error
 
     async def _read_state(self) -> AccessState:
         replica = self._shards.get_replica(0)
