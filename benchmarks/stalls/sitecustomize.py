@@ -4,6 +4,7 @@ The router learns of a delay only because no reply arrives. A node scans its sha
 scan is delayed if any of its shards is: 7.7% of the scans of eight shards, at a share of 1%.
 
 With `TENBRIDGE_ROUND_TRIPS_MS`, every server of a local cluster also gets the delays of site_delays.py.
+With `TENBRIDGE_SCAN_METER`, nodes get the meter of scan_meter.py.
 """
 
 import importlib.util
@@ -46,6 +47,13 @@ if SERVER_MODULES & set(sys.orig_argv) and (round_trips := os.environ.get("TENBR
 # An older installation without this package reads TENBRIDGE_STALL_FRACTION itself.
 if {"tenbridge.node", "node"} & set(sys.orig_argv) and importlib.util.find_spec("tenbridge.node.search"):
     delay_shard_requests(float(os.environ.get("TENBRIDGE_STALL_FRACTION", "0")))
+
+if "tenbridge.node" in sys.orig_argv and (meter_directory := os.environ.get("TENBRIDGE_SCAN_METER")):
+    import pathlib
+
+    import scan_meter
+
+    scan_meter.install_meter(pathlib.Path(meter_directory), int(os.environ["TENBRIDGE_CORES_PER_NODE"]))
 
 for variant in os.environ.get("TENBRIDGE_VARIANTS", "").split():
     from benchmarks.alternatives import search_variants

@@ -1,0 +1,274 @@
+"""Loads the nodes of one site as the gateways of 40 sites would, and prints their CPU time per exchange.
+
+The callers use the certificate of a second site's gateway, and queries that are encoded in advance. They
+send tied backups but no hedges, so the latency is the site's own. To measure another build, run this module
+with that build's interpreter.
+"""
+
+import argparse
+import asyncio
+import gc
+import itertools
+import os
+import random
+import sys
+import tempfile
+import time
+from collections import Counter
+from contextlib import ExitStack, suppress
+from functools import partial
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+import uvloop
+from msgspec.structs import replace
+
+from benchmarks.api import ClusterApi
+from benchmarks.cluster import LocalCluster
+from benchmarks.corpus import QueryGenerator, get_corpus
+from benchmarks.parallel import create_process_pool
+from benchmarks.preparation import prepare_cluster, wait_until_settled
+from benchmarks.profiles import STALL_FRACTION, Dataset
+from benchmarks.stalls.scan_meter import STUB_FILE_NAME, map_counter
+from tenbridge.config import GatewayConfig, prepare_process
+from tenbridge.encoder.loading import load_encoder
+from tenbridge.index.hits import check_hit_block
+from tenbridge.protocol.audit import QueryOrigin
+from tenbridge.protocol.method import Empty
+from tenbridge.protocol.search import (
+    MAX_SHORT_K,
+    PING_SEARCH,
+    SEARCH_SITE,
+    QueryBatch,
+    SearchOptions,
+    SiteReply,
+    SiteRequest,
+    Tie,
+)
+from tenbridge.protocol.versions import RolloutRecord
+from tenbridge.rollout.signing import decode_signed
+from tenbridge.storage.record_file import RecordFile
+from tenbridge.terms.text import find_identifiers
+from tenbridge.transport.network import Network
+
+SITE = "site-00"
+CALLER_CONFIG = "cluster/organisations/site-01/kits/site-01-gateway-0/config.toml"
+CALLER_COUNT = 48
+BATCH_SIZES = (1, 1, 2, 2, 4)
+BATCH_COUNT = 2_000
+LONG_USER_COUNT = 20
+# In a ring of seven zones, two are at the longest distance.
+BACKUP_SHARE = 2 / 7
+TIMEOUT_S = 0.95
+# The time for connecting and for the unmeasured start of a window.
+START_DELAY_S, WARM_UP_S = 1.0, 1.0
+
+_encode = msgspec.msgpack.Encoder().encode
+
+
+class Window(NamedTuple):
+    """One load process's part of a measurement. Times are those of `time.monotonic`."""
+
+    rate: float
+    start_time: float
+    end_time: float
+    seed: int
+
+
+def create_requests(directory: Path, dataset: Dataset, is_long: bool) -> list[SiteRequest]:
+    """A long batch is one query of one of several users."""
+    data_directory = prepare_process(directory / CALLER_CONFIG, GatewayConfig)[0].data_directory
+    records = []
+    RecordFile(data_directory).restore_record(
+        lambda signed: records.append(decode_signed(signed, RolloutRecord))
+    )
+    model, requests = records[0].active, []
+    encoder = load_encoder(data_directory / "models" / f"{model.sha256}.safetensors")
+    generator = QueryGenerator(get_corpus(dataset.seed), dataset.site_sizes, 1)
+    for index in range(BATCH_COUNT):
+        queries = generator.generate_queries(1 if is_long else BATCH_SIZES[index % len(BATCH_SIZES)])
+        texts = [query.text for query in queries]
+        identifiers = tuple(find_identifiers(text).hashes for text in texts)
+        batch = QueryBatch(
+            model.version,
+            model.sha256,
+            encoder.encode_queries(texts).tobytes(),
+            tuple(MAX_SHORT_K + 1 if is_long else query.k for query in queries),
+            SearchOptions(defers_documents=True),
+            identifiers if any(identifiers) else (),
+            tuple(encoder.lexical.parse_query(text).content for text in texts),
+            b"%d" % (index % LONG_USER_COUNT) if is_long else b"",
+        )
+        origins = _encode([QueryOrigin(os.urandom(16), os.urandom(16), None) for _ in texts])
+        requests.append(SiteRequest(batch, None, origins))
+    return requests
+
+
+class Exchange:
+    """`outcome` is "answered" or the reason of the first copy's failure."""
+
+    def __init__(
+        self, network: Network, peers: list, request: SiteRequest, tie_id: int, due_time: float
+    ) -> None:
+        self.due_time, self.latency_s, self.outcome = due_time, TIMEOUT_S, "timeout"
+        self._query_count, self._calls = len(request.batch.limits), []
+        with network.flusher:
+            for index, peer in enumerate(peers):
+                tie = Tie(tie_id, peers[1 - index].name, index > 0) if len(peers) > 1 else None
+                body, callback = _encode(replace(request, tie=tie)), partial(self._record_reply, index > 0)
+                self._calls.append((peer, peer.start_call(SEARCH_SITE, body, TIMEOUT_S, callback)))
+
+    def _record_reply(self, is_backup: bool, reply: object) -> None:
+        outcome = (reply.failure or "answered") if isinstance(reply, SiteReply) else reply.code
+        if outcome == "answered":
+            check_hit_block(reply.hits.block, self._query_count)
+        elif is_backup:
+            return
+        if (latency_s := time.monotonic() - self.due_time) < TIMEOUT_S:
+            self.latency_s, self.outcome = latency_s, outcome
+        for index, (peer, call_id) in enumerate(self._calls):
+            (peer.forget_call if index else peer.cancel_call)(call_id)
+
+
+async def send_requests(
+    directory: Path, requests: list[SiteRequest], caller_count: int, window: Window
+) -> list[tuple[str, float]]:
+    config, consortium = prepare_process(directory / CALLER_CONFIG, GatewayConfig)
+    networks = [Network(config, consortium) for _ in range(caller_count)]
+    for network in networks:
+        await asyncio.gather(*[peer.call(PING_SEARCH, Empty(), 30) for peer in network.get_site(SITE).peers])
+    generator, exchanges, due_time = random.Random(window.seed), [], window.start_time - WARM_UP_S
+    await asyncio.sleep(due_time - time.monotonic())
+    while due_time < window.end_time:
+        # Polling gives arrivals that are finer than the event loop's timers.
+        await asyncio.sleep(0)
+        if due_time <= time.monotonic():
+            network, copy_count = generator.choice(networks), 1 + (generator.random() < BACKUP_SHARE)
+            peers = generator.sample(network.get_site(SITE).peers, copy_count)
+            tie_id = int.from_bytes(os.urandom(7))
+            exchanges.append(Exchange(network, peers, generator.choice(requests), tie_id, due_time))
+            due_time += generator.expovariate(window.rate)
+    await asyncio.sleep(TIMEOUT_S)
+    for network in networks:
+        network.close()
+    return [(each.outcome, each.latency_s) for each in exchanges if each.due_time >= window.start_time]
+
+
+def run_window(directory: Path, requests: list[SiteRequest], caller_count: int, window: Window) -> list:
+    os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[-CALLER_COUNT // caller_count :])
+    gc.disable()
+    return uvloop.run(send_requests(directory, requests, caller_count, window))
+
+
+def read_usage(pids: list[int], meter_directory: Path) -> Counter[str]:
+    usage: Counter[str] = Counter()
+    for pid in pids:
+        usage["scan_us"] += map_counter(meter_directory / f"{pid}.scan_ns")[0] / 1_000
+        for task in Path(f"/proc/{pid}/task").iterdir():
+            with suppress(OSError):
+                cpu_ns, _, switch_count = map(int, (task / "schedstat").read_text().split())
+                usage["loop_us" if task.name == str(pid) else "threads_us"] += cpu_ns / 1_000
+                usage["switches"] += switch_count
+    return usage
+
+
+def format_window(
+    rate: float, duration_s: float, usage: Counter[str], results: list[tuple[str, float]]
+) -> str:
+    """`cpu_us` is `loop_us` and `threads_us` without `scan_us`, for each exchange that was sent."""
+    usage["cpu_us"] = usage["loop_us"] + usage["threads_us"] - usage["scan_us"]
+    parts = [f"rate={rate:.0f}"]
+    parts += [
+        f"{name}={usage[name] / len(results):.0f}" for name in ("cpu_us", "scan_us", "loop_us", "threads_us")
+    ]
+    parts.append(f"switches={usage['switches'] / len(results):.1f}")
+    for outcome in sorted({outcome for outcome, _ in results}):
+        latencies_ms = [1_000 * latency_s for each, latency_s in results if each == outcome]
+        percentiles = "/".join(f"{value:.1f}" for value in np.percentile(latencies_ms, [50, 99, 99.9]))
+        parts.append(f"{outcome}={len(latencies_ms) / duration_s:.1f}/s({percentiles}ms)")
+    return " ".join(parts)
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--directory", type=Path, help="keeps the prepared cluster for later runs")
+    parser.add_argument("--documents", type=int, default=110_000)
+    parser.add_argument("--nodes-per-site", type=int, default=3)
+    parser.add_argument("--cores-per-node", type=int, default=2)
+    parser.add_argument("--load-processes", type=int, default=1)
+    parser.add_argument(
+        "--rates", type=float, nargs="*", default=[1_500, 4_500], help="exchanges/s of the site"
+    )
+    parser.add_argument(
+        "--stub-megabytes",
+        type=float,
+        nargs="+",
+        default=[1],
+        help="memory that a stub reads for each query instead of the scan; 0 runs the real scan",
+    )
+    parser.add_argument("--long", action="store_true", help="send searches of the long cost class")
+    parser.add_argument("--stall-fraction", type=float, default=STALL_FRACTION)
+    parser.add_argument("--duration", type=float, default=5, help="of each window, in seconds")
+    parser.add_argument("--seed", type=int, default=7)
+    return parser.parse_args()
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    dataset = Dataset(
+        site_count=2,
+        document_count=arguments.documents,
+        training_pairs_per_site=3_000,
+        round_count=2,
+        seed=arguments.seed,
+    )
+    with ExitStack() as cleanup:
+        meter_directory = Path(cleanup.enter_context(tempfile.TemporaryDirectory()))
+        directory = (arguments.directory or meter_directory).resolve()
+        directory.mkdir(parents=True, exist_ok=True)
+        stub_bytes = map_counter(meter_directory / STUB_FILE_NAME)
+        os.environ["TENBRIDGE_SCAN_METER"] = str(meter_directory)
+        os.environ["TENBRIDGE_CORES_PER_NODE"] = str(arguments.cores_per_node)
+        up_arguments = ["--sites=2", f"--nodes-per-site={arguments.nodes_per_site}"]
+        local = LocalCluster(str(Path(sys.executable).with_name("tenbridge")), directory, up_arguments, ())
+        cleanup.callback(local.stop)
+        cluster = local.start(arguments.stall_fraction, {})
+        with ClusterApi(cluster) as api:
+            prepare_cluster(api, directory, dataset, 2, load_bulk=True)
+            wait_until_settled(api)
+        pids = [each.pid for each in cluster.processes if (each.role, each.site) == ("node", SITE)]
+        process_count, requests = (
+            arguments.load_processes,
+            create_requests(directory, dataset, arguments.long),
+        )
+        pool = cleanup.enter_context(create_process_pool(process_count))
+        run_part = partial(run_window, directory, requests, CALLER_COUNT // process_count)
+        # The first window, at a low rate, starts the load processes and takes the nodes' page faults.
+        windows = [
+            (arguments.stub_megabytes[0], 10.0),
+            *itertools.product(arguments.stub_megabytes, arguments.rates),
+        ]
+        for index, (megabytes, rate) in enumerate(windows):
+            stub_bytes[0] = int(megabytes * 2**20)
+            start_time = time.monotonic() + START_DELAY_S + WARM_UP_S
+            end_time = start_time + (arguments.duration if index else 0)
+            parts = [
+                Window(rate / process_count, start_time, end_time, seed) for seed in range(process_count)
+            ]
+            results = pool.map(run_part, parts)
+            time.sleep(max(start_time - time.monotonic(), 0))
+            start_usage = read_usage(pids, meter_directory)
+            time.sleep(max(end_time - time.monotonic(), 0))
+            usage = read_usage(pids, meter_directory) - start_usage
+            if results := [result for part in results for result in part]:
+                print(
+                    f"stub_mb={megabytes:g}",
+                    format_window(rate, arguments.duration, usage, results),
+                    flush=True,
+                )
+
+
+if __name__ == "__main__":
+    main()
