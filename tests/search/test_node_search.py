@@ -94,10 +94,11 @@ class Node:
         )
         SearchService(self.network, consortium, self, None, self, self, BackgroundBudget())
 
-    def start_flush(self):
-        flush = asyncio.get_running_loop().create_future()
-        flush.set_result(None)
-        return flush
+    def request_flush(self):
+        return len(self.audit_records)
+
+    def call_after_flush(self, mark, timeout_s, callback):
+        callback()
 
     def admit_queries(self, site, query_count, min_revision):
         return query_count if self.policy.is_serving(site) else 0

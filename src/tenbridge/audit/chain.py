@@ -9,6 +9,7 @@ import logging
 import os
 import re
 import struct
+import weakref
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
@@ -218,6 +219,33 @@ def _is_interrupted_write(tail: bytes) -> bool:
     return not write_time or not any(digest) or bytes(_SECTOR_BYTES) in payload
 
 
+class _OpenFile:
+    """The file that receives new blocks, and its list of digests."""
+
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        self._first_sequence = int(path.stem)
+        self._descriptor, self._digests_descriptor = self._open_path(path), None
+        self.inode = os.fstat(self._descriptor).st_ino
+        with contextlib.suppress(OSError):
+            self._digests_descriptor = self._open_path(path.with_suffix(DIGESTS_SUFFIX))
+
+    def _open_path(self, path: Path) -> int:
+        descriptor = os.open(path, os.O_WRONLY)
+        weakref.finalize(self, os.close, descriptor)
+        return descriptor
+
+    def write_block(self, content: bytes, offset: int, sequence: int) -> None:
+        written_bytes = 0
+        while written_bytes < len(content):
+            written_bytes += os.pwrite(self._descriptor, content[written_bytes:], offset + written_bytes)
+        os.fdatasync(self._descriptor)
+        if self._digests_descriptor is not None:
+            digest_offset = (sequence - self._first_sequence) * _DIGEST_BYTES
+            with contextlib.suppress(OSError):
+                os.pwrite(self._digests_descriptor, content[-_DIGEST_BYTES:], digest_offset)
+
+
 class ChainWriter:
     """Blocking and not thread-safe. It never changes a complete block, nor repairs a corrupt one."""
 
@@ -227,7 +255,7 @@ class ChainWriter:
         self._max_file_bytes = max_file_bytes
         self._next_sequence = 0
         self._digest = GENESIS_DIGEST
-        self._path: Path | None = None
+        self._file: _OpenFile | None = None
         self._file_bytes = 0
         self._file_time = 0.0
         self._is_recovered = False
@@ -240,34 +268,39 @@ class ChainWriter:
 
     def append_block(self, payload: bytes, write_time: float) -> None:
         """Return once the block is durable. After an OSError, the next call overwrites what was written."""
-        if self._path is None or not self._path.exists():
+        file = self._select_file(write_time)
+        content = _HEADER.pack(self._next_sequence, write_time, len(payload), self._digest) + payload
+        digest = hashlib.sha256(content).digest()
+        file.write_block(content + digest, self._file_bytes, self._next_sequence)
+        self._file_bytes += len(content) + _DIGEST_BYTES
+        self._next_sequence += 1
+        self._digest = digest
+
+    def _select_file(self, write_time: float) -> _OpenFile:
+        """The open file is checked before each block, because it may have been removed, cut or replaced."""
+        try:
+            status = None if self._file is None else self._file.path.stat()
+        except (FileNotFoundError, NotADirectoryError):
+            status = None
+        if self._file is None or status is None:
             # Once a later file exists, only an empty file distinguishes this loss from retention.
             for path in list_missing_files(self._directory):
                 path.touch(mode=0o600)
+        elif not self._needs_rotation(status.st_size, write_time):
+            if status.st_ino != self._file.inode:
+                self._file = _OpenFile(self._file.path)
+            return self._file
         if not self._is_recovered:
             self._recover_chain()
         for path, offset in list(self._interrupted_offsets.items()):
             _detach_tail(path, offset)
             del self._interrupted_offsets[path]
-        if self._path is None or self._needs_rotation(self._path, write_time):
-            self._path, self._file_bytes, self._file_time = self._create_file(), 0, write_time
-        content = _HEADER.pack(self._next_sequence, write_time, len(payload), self._digest) + payload
-        digest = hashlib.sha256(content).digest()
-        with self._path.open("r+b") as file:
-            file.seek(self._file_bytes)
-            file.write(content + digest)
-            file.flush()
-            os.fdatasync(file.fileno())
-        with contextlib.suppress(OSError), self._path.with_suffix(DIGESTS_SUFFIX).open("r+b") as file:
-            file.seek((self._next_sequence - int(self._path.stem)) * _DIGEST_BYTES)
-            file.write(digest)
-        self._file_bytes += len(content) + _DIGEST_BYTES
-        self._next_sequence += 1
-        self._digest = digest
+        self._file, self._file_bytes, self._file_time = _OpenFile(self._create_file()), 0, write_time
+        return self._file
 
-    def _needs_rotation(self, path: Path, write_time: float) -> bool:
+    def _needs_rotation(self, file_bytes: int, write_time: float) -> bool:
         """A file that ends in a failed write is not final until that is overwritten."""
-        if not path.exists() or (file_bytes := path.stat().st_size) < self._file_bytes:
+        if file_bytes < self._file_bytes:
             # A write at the former end would fill the lost part with zeros.
             return True
         is_due = self._file_bytes >= self._max_file_bytes or write_time - self._file_time >= MAX_FILE_AGE_S

@@ -5,10 +5,12 @@ No record is dropped. Instead, while records cannot be written, the process refu
 
 import asyncio
 import contextlib
+import errno
 import fcntl
 import logging
 import math
 import os
+import threading
 import time
 from abc import ABC, abstractmethod
 from collections.abc import AsyncIterator, Callable
@@ -20,6 +22,7 @@ import msgspec
 from tenbridge.audit.chain import ChainWriter
 from tenbridge.audit.reading import PageStarts, read_chunk
 from tenbridge.audit.retention import enforce_retention
+from tenbridge.audit.timer import SharedTimer
 from tenbridge.clock import read_clock
 from tenbridge.config import Principal, SiteProcessConfig
 from tenbridge.errors import ConfigurationError, UnavailableError
@@ -30,7 +33,7 @@ from tenbridge.service import TaskSet
 logger = logging.getLogger(__name__)
 
 FLUSH_INTERVAL_S = 1.0
-# The time from a block with several records to the next block. It bounds the fsync rate under load.
+# The time between the starts of two blocks under load, each of which costs about 0.4 ms of CPU.
 GROUP_COMMIT_INTERVAL_S = 0.005
 RETENTION_INTERVAL_S = 60.0
 # A write that takes longer counts as failed until it ends.
@@ -51,6 +54,8 @@ LOCK_TIMEOUT_S = 15.0
 LOCK_RETRY_INTERVAL_S = 0.1
 
 _encode_record = msgspec.msgpack.Encoder().encode
+# A mark, a deadline and a callback.
+_Waiter = tuple[int, float, Callable[[], object]]
 
 
 class AuditRecorder(ABC):
@@ -142,21 +147,28 @@ class AuditRecorder(ABC):
 class AuditLog(AuditRecorder):
     """Use it inside `async with audit.run_writer()`."""
 
+    _loop: asyncio.AbstractEventLoop
+
     def __init__(self, config: SiteProcessConfig) -> None:
         super().__init__(config.name)
         self.directory = config.audit.directory or config.data_directory / "audit"
         self._writer = ChainWriter(self.directory, config.audit.max_file_bytes)
         self._config = config.audit
         self.is_archive_overdue = False
-        # Searches wait for the writes, which therefore must not queue behind other threads' work.
-        self._executor = ThreadPoolExecutor(1, "audit")
-        self._next_write: asyncio.Task[None] | None = None
-        self._next_write_time = 0.0
-        self._write_lock = asyncio.Lock()
         self._read_lock = asyncio.Lock()
         self._page_starts = PageStarts()
+        # Searches wait for the writes, which therefore must not queue behind other threads' work.
+        self._executor = ThreadPoolExecutor(1, "audit")
+        # Guards the pending records and the flags below, which the event loop shares with that thread.
+        self._lock = threading.Lock()
+        self._is_write_requested = self._is_pause_requested = self._is_thread_running = False
+        # A mark is a count of the records since the start.
+        self._last_mark = self._started_mark = self._durable_mark = 0
         self._write_start_time = math.inf
         self._stall_end_time = -math.inf
+        self._flushes: list[tuple[int, asyncio.Future[None]]] = []
+        self._waiters: list[_Waiter] = []
+        self._timer = SharedTimer(self._check_timeouts)
 
     @property
     def is_stalled(self) -> bool:
@@ -165,38 +177,47 @@ class AuditLog(AuditRecorder):
         has_recent_stall = self._stall_end_time + FLUSH_INTERVAL_S > threshold_time
         return has_recent_stall or self._write_start_time < threshold_time
 
+    def append_records(self, content: bytes, record_count: int = 1, refused_count: int = 0) -> None:
+        with self._lock:
+            super().append_records(content, record_count, refused_count)
+            self._last_mark += record_count
+
     async def flush(self) -> None:
         """A cancelled call still completes its write."""
-        await asyncio.shield(self.start_flush())
+        if not self.is_durable(mark := self.request_flush(expects_more=False)):
+            future = asyncio.get_running_loop().create_future()
+            self._flushes.append((mark, future))
+            await future
 
-    def start_flush(self) -> "asyncio.Future[None]":
-        """Return the result of `flush` as a future. Callers share it, so they must not cancel it."""
-        if self._next_write is None or self._next_write.done():
-            self._next_write = asyncio.create_task(self._write_block(), name="write audit block")
-            # `_report_failure` logs the error, also if no caller waits any more.
-            self._next_write.add_done_callback(lambda task: task.cancelled() or task.exception())
-        return self._next_write
+    def request_flush(self, expects_more: bool = True) -> int:
+        """Start writing all earlier records, and return their mark.
 
-    def call_after_flush(
-        self, flush: "asyncio.Future[None]", timeout_s: float, callback: Callable[[], None]
-    ) -> Callable[[], None]:
-        """Call `callback` when `flush` ends or times out. Return the function that cancels the wait."""
-        is_waiting = True
+        The next block waits for `GROUP_COMMIT_INTERVAL_S` if this one has several records, or `expects_more`.
+        """
+        with self._lock:
+            if self._last_mark > self._started_mark and not self._is_write_requested:
+                self._is_write_requested, self._is_pause_requested = True, expects_more
+                self._loop = asyncio.get_running_loop()
+                if not self._is_thread_running:
+                    self._is_thread_running = True
+                    self._executor.submit(self._write_blocks)
+                    self._schedule_write_check(read_clock())
+            return self._last_mark
 
-        def cancel_wait() -> None:
-            nonlocal is_waiting
-            is_waiting = False
-            timer.cancel()
-            flush.remove_done_callback(finish_wait)
+    def is_durable(self, mark: int) -> bool:
+        return mark <= self._durable_mark
 
-        def finish_wait(_: object = None) -> None:
-            if is_waiting:
-                cancel_wait()
-                callback()
+    def call_after_flush(self, mark: int, timeout_s: float, callback: Callable[[], object]) -> None:
+        """Call `callback` once `mark` is durable, its write has failed or the timeout has passed.
 
-        timer = asyncio.get_running_loop().call_later(min(timeout_s, RECORD_TIMEOUT_S), finish_wait)
-        flush.add_done_callback(finish_wait)
-        return cancel_wait
+        The call is synchronous if there is nothing to wait for, or the disk is slow. It must not raise.
+        """
+        if mark <= self._durable_mark or self.is_slow or self.write_failure is not None:
+            callback()
+        else:
+            deadline = read_clock() + min(timeout_s, RECORD_TIMEOUT_S)
+            self._waiters.append((mark, deadline, callback))
+            self._timer.schedule_call(deadline)
 
     async def read_chunk(self, query: AuditQuery) -> AuditChunk:
         """Return this log's part of a page. Reads run one at a time, to limit their effect on searches."""
@@ -265,41 +286,81 @@ class AuditLog(AuditRecorder):
             logger.error("refusing requests until the audit log can be written: %s", cause)
         self.write_failure = cause
 
-    async def _write_block(self) -> None:
-        async with self._write_lock:
-            if (delay_s := self._next_write_time - read_clock()) > 0:
-                await asyncio.sleep(delay_s)
-            self._next_write = None
-            record_count, byte_count = self._pending_count, len(self._pending)
-            if not record_count:
-                return
-            if record_count > 1:
-                self._next_write_time = read_clock() + GROUP_COMMIT_INTERVAL_S
-            # A MessagePack array32 header, followed by the encoded records.
-            payload = b"\xdd" + record_count.to_bytes(4) + self._pending
-            loop = asyncio.get_running_loop()
-            timer = loop.call_later(
-                WRITE_TIMEOUT_S, self._report_failure, f"a write has taken over {WRITE_TIMEOUT_S:g} s"
-            )
-            # A record waits for the write in progress and then for its own.
-            start_time, slow_duration_s = read_clock(), RECORD_TIMEOUT_S / 2
-            slow_timer = loop.call_later(slow_duration_s, setattr, self, "is_slow", True)
-            self._write_start_time = start_time
+    def _write_blocks(self) -> None:
+        """Runs in the thread while writes are requested, so that a busy event loop need not wake it."""
+        while True:
+            with self._lock:
+                if not self._is_write_requested:
+                    self._is_thread_running = False
+                    return
+                self._is_write_requested, self._started_mark = False, self._last_mark
+                record_count, byte_count = self._pending_count, len(self._pending)
+                needs_pause = record_count > 1 or self._is_pause_requested
+                # A MessagePack array32 header, followed by the encoded records.
+                payload = b"\xdd" + record_count.to_bytes(4) + self._pending
+            mark, error = self._started_mark, None
+            self._write_start_time = start_time = read_clock()
             try:
-                await loop.run_in_executor(self._executor, self._writer.append_block, payload, time.time())
-            except OSError as error:
-                self._report_failure(error.strerror or type(error).__name__)
-                raise
-            finally:
-                timer.cancel()
-                slow_timer.cancel()
-                self.is_slow = read_clock() - start_time > slow_duration_s
-                self._write_start_time = math.inf
-                if read_clock() - start_time > STALL_DURATION_S:
-                    self._stall_end_time = read_clock()
+                if record_count:
+                    self._writer.append_block(payload, time.time())
+            except Exception as failure:
+                error = failure if isinstance(failure, OSError) else OSError(errno.EIO, repr(failure))
+            self._write_start_time, duration_s = math.inf, read_clock() - start_time
+            with self._lock:
+                if error is None:
+                    del self._pending[:byte_count]
+                    self._pending_count -= record_count
+                    self._durable_mark = mark
+                self._started_mark = self._durable_mark
+            # The event loop raises RuntimeError once it is closed.
+            with contextlib.suppress(RuntimeError):
+                self._loop.call_soon_threadsafe(self._finish_write, mark, error, duration_s)
+            if needs_pause and duration_s < GROUP_COMMIT_INTERVAL_S:
+                time.sleep(GROUP_COMMIT_INTERVAL_S - duration_s)
+
+    def _finish_write(self, mark: int, error: OSError | None, duration_s: float) -> None:
+        self.is_slow = duration_s > _get_slow_duration()
+        if duration_s > STALL_DURATION_S:
+            self._stall_end_time = read_clock()
+        if error is not None:
+            self._report_failure(error.strerror or type(error).__name__)
+        else:
             self.write_failure = None
-            del self._pending[:byte_count]
-            self._pending_count -= record_count
             if self._refused_count:
                 self.record_event("requests_refused", None, None, request_count=self._refused_count)
                 self._refused_count = 0
+        while self._flushes and self._flushes[0][0] <= mark:
+            if not (future := self._flushes.pop(0)[1]).done():
+                future.set_result(None) if error is None else future.set_exception(error)
+        self._release_waiters(mark, -math.inf)
+
+    def _release_waiters(self, mark: int, now: float) -> None:
+        waiters, self._waiters = self._waiters, []
+        for waiter in waiters:
+            if waiter[0] <= mark or waiter[1] <= now:
+                waiter[2]()
+            else:
+                self._waiters.append(waiter)
+
+    def _check_timeouts(self, now: float) -> None:
+        duration_s = now - self._write_start_time
+        if duration_s >= _get_slow_duration():
+            self.is_slow = True
+        if duration_s >= WRITE_TIMEOUT_S:
+            self._report_failure(f"a write has taken over {WRITE_TIMEOUT_S:g} s")
+        self._release_waiters(0, now)
+        if self._waiters:
+            self._timer.schedule_call(min([deadline for _, deadline, _ in self._waiters]))
+        if self._is_thread_running:
+            self._schedule_write_check(now)
+
+    def _schedule_write_check(self, now: float) -> None:
+        """Check again when the write in progress, or one that starts now, could be slow or have timed out."""
+        limits_s, start_time = (_get_slow_duration(), WRITE_TIMEOUT_S), min(self._write_start_time, now)
+        due_times = [start_time + limit_s for limit_s in limits_s if start_time + limit_s > now]
+        self._timer.schedule_call(min([*due_times, now + min(limits_s)]))
+
+
+def _get_slow_duration() -> float:
+    """A record waits for the write in progress and then for its own."""
+    return RECORD_TIMEOUT_S / 2

@@ -137,8 +137,8 @@ class SearchService:
             admitted_count = self._admit_foreign_batch(call.caller, request)
             refused_count = len(batch.limits) - admitted_count
             # The record is written while the shards are searched.
-            flush = self._audit.start_flush()
-            send_reply = partial(self._send_recorded_reply, call, request, refused_count, flush)
+            mark = self._audit.request_flush()
+            send_reply = partial(self._send_recorded_reply, call, request, refused_count, mark)
             if not admitted_count:
                 is_replaying = self._site_policy.may_be_outdated(request.min_policy_revision)
                 send_reply(ShardReply(failure="incomplete" if is_replaying else "refused"))
@@ -207,20 +207,11 @@ class SearchService:
         return policy.closed_reason is not None if site == self._site_name else not policy.is_serving(site)
 
     def _send_recorded_reply(
-        self,
-        call: IncomingCall,
-        request: SiteRequest,
-        refused_count: int,
-        flush: "asyncio.Future[None]",
-        result: ShardReply,
+        self, call: IncomingCall, request: SiteRequest, refused_count: int, mark: int, result: ShardReply
     ) -> None:
-        """Reply once `flush` has made the request's audit record durable, unless the disk is too slow."""
+        """Reply once the request's audit record is durable, unless the disk is too slow."""
         send_reply = partial(call.run_handler, self._send_reply, call, request, refused_count, result)
-        if flush.done() or self._audit.is_slow:
-            send_reply()
-        else:
-            timeout_s = RECORD_WAIT_FRACTION * (call.deadline - read_clock())
-            call.on_cancel = self._audit.call_after_flush(flush, timeout_s, send_reply)
+        self._audit.call_after_flush(mark, RECORD_WAIT_FRACTION * (call.deadline - read_clock()), send_reply)
 
     def _send_reply(
         self, call: IncomingCall, request: SiteRequest, refused_count: int, result: ShardReply
