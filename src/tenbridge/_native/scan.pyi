@@ -42,11 +42,15 @@ def search(
     dimension: int,
     limits: tuple[int, ...],
     lexical: tuple[object, ...] | None = None,
+    segment_seconds: float = 0,
+    exact_seconds: float = 0,
+    time_limit_s: float = ...,
     /,
 ) -> tuple[bytes, int, int]:
     """Return the hit block, and the numbers of postings scanned and rows reranked.
 
     The rows after the last segment are scanned exactly. `lexical` is a `LexicalSearch` (`index/hybrid.py`).
+    Only with it, the further arguments apply (`scan_source/hybrid.h`), and TimeoutError may be raised.
     Raises LookupError(shard, row) if a vector that it reads does not match its checksum.
     """
 

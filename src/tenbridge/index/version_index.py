@@ -71,11 +71,23 @@ class PreparedScan(NamedTuple):
     chain: _SegmentChain
 
     def search(
-        self, queries: bytes | memoryview, limits: tuple[int, ...], lexical: LexicalSearch | None = None
+        self,
+        queries: bytes | memoryview,
+        limits: tuple[int, ...],
+        lexical: LexicalSearch | None = None,
+        time_limit_s: float = math.inf,
     ) -> bytes:
-        """Like `VersionIndex.search`, for the bytes of float32 `queries`."""
+        """Like `VersionIndex.search`, for the bytes of float32 `queries`.
+
+        Raises TimeoutError instead of exceeding `time_limit_s`. A vector search cannot be interrupted, so it
+        starts only if its expected time fits.
+        """
+        if lexical is None and self.estimate_seconds(limits) > time_limit_s:
+            raise TimeoutError(f"the search needs more than time_limit_s={time_limit_s}")
+        shards, segments, seconds, exact_seconds, dimension, _ = self
+        costs = seconds - exact_seconds, exact_seconds
         try:
-            return scan.search(self.shards, self.segments, queries, self.dimension, limits, lexical)[0]
+            return scan.search(shards, segments, queries, dimension, limits, lexical, *costs, time_limit_s)[0]
         except ValueError as error:
             raise InvalidRequestError(str(error)) from error
         except LookupError as error:

@@ -19,4 +19,4 @@ def plan_lexical_search(
     live_count = sum([rows.live_count for rows in snapshots])
     if live_count <= MAX_RESCORED_ROWS:
         return LexicalSearch(postings, tuple(terms), (live_count + 1,) * len(limits))
-    return LexicalSearch(postings, tuple(terms), tuple([max(limit, CALIBRATED_RANK) for limit in limits]))
+    return LexicalSearch(postings, tuple(terms), (CALIBRATED_RANK,) * len(limits))

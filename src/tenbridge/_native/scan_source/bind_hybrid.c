@@ -46,12 +46,12 @@ static bool parse_parts(PyObject *contents, const Shard *shard, LexicalBatch *ba
 
 bool parse_lexical_batch(PyObject *arguments, const Shard *const *shards, size_t shard_count, size_t query_count,
                          LexicalBatch *batch) {
-    PyObject *postings, *queries;
+    PyObject *postings, *queries, *dense_limits;
     if (!REQUIRE(PyTuple_Check(arguments), "lexical is not a tuple") ||
         !PyArg_ParseTuple(arguments, "O!O!O!", &PyTuple_Type, &postings, &PyTuple_Type, &queries, &PyTuple_Type,
-                          &batch->dense_limits) ||
+                          &dense_limits) ||
         !REQUIRE((size_t)PyTuple_GET_SIZE(postings) == shard_count && (size_t)PyTuple_GET_SIZE(queries) == query_count &&
-                     (size_t)PyTuple_GET_SIZE(batch->dense_limits) == query_count,
+                     (size_t)PyTuple_GET_SIZE(dense_limits) == query_count,
                  "lexical does not fit shard_count=%zu and query_count=%zu", shard_count, query_count))
         return false;
     size_t part_count = 0;
@@ -65,7 +65,9 @@ bool parse_lexical_batch(PyObject *arguments, const Shard *const *shards, size_t
     for (size_t i = 0; i < shard_count; i++)
         if (!parse_parts(PyTuple_GET_ITEM(postings, i), shards[i], batch)) return false;
     for (size_t i = 0; i < query_count; i++)
-        if (!parse_query(PyTuple_GET_ITEM(queries, i), &batch->queries[i])) return false;
+        if (!parse_query(PyTuple_GET_ITEM(queries, i), &batch->queries[i]) ||
+            !parse_limit(PyTuple_GET_ITEM(dense_limits, i), &batch->queries[i].dense_limit))
+            return false;
     return true;
 }
 

@@ -1,83 +1,78 @@
 /* One call searches the segments and the tails of several shards, and returns the hit block. */
 #include "bindings.h"
 
-enum { MAX_LIMIT = 1 << 16, MAX_IDLE_WORKSPACES = 32 };
+enum { MAX_IDLE_WORKSPACES = 32 };
+
+typedef struct {
+    Workspace *dense;
+    HybridWorkspace *hybrid;
+} Workspaces;
 
 /* Guarded by the GIL. Reuse avoids page faults, and the last one released is the likeliest to be cached. */
-static Workspace *idle_workspaces[MAX_IDLE_WORKSPACES];
+static Workspaces idle_workspaces[MAX_IDLE_WORKSPACES];
 static size_t idle_workspace_count;
 
-static Workspace *acquire_workspace(void) {
-    Workspace *workspace =
-        idle_workspace_count ? idle_workspaces[--idle_workspace_count] : create_workspace();
-    return workspace ? workspace : (Workspace *)PyErr_NoMemory();
+static void destroy_workspaces(Workspaces workspaces) {
+    if (workspaces.dense) destroy_workspace(workspaces.dense);
+    destroy_hybrid_workspace(workspaces.hybrid);
 }
 
-static void release_workspace(Workspace *workspace) {
-    if (idle_workspace_count < MAX_IDLE_WORKSPACES) idle_workspaces[idle_workspace_count++] = workspace;
-    else destroy_workspace(workspace);
+static bool acquire_workspaces(Workspaces *workspaces) {
+    *workspaces = idle_workspace_count ? idle_workspaces[--idle_workspace_count]
+                                       : (Workspaces){create_workspace(), create_hybrid_workspace()};
+    if (workspaces->dense && workspaces->hybrid) return true;
+    destroy_workspaces(*workspaces);
+    return PyErr_NoMemory();
 }
 
-static const Segment *get_segment(PyObject *segments, Py_ssize_t index) {
-    return &((SegmentView *)PyTuple_GET_ITEM(segments, index))->segment;
+static void release_workspaces(Workspaces workspaces) {
+    if (idle_workspace_count < MAX_IDLE_WORKSPACES) idle_workspaces[idle_workspace_count++] = workspaces;
+    else destroy_workspaces(workspaces);
 }
 
-static bool parse_shards(PyObject *views, size_t dimension, const Shard **shards) {
-    Py_ssize_t count = PyTuple_GET_SIZE(views);
-    if (!REQUIRE(count <= MAX_SHARD_COUNT, "shard_count=%zd exceeds %d", count, MAX_SHARD_COUNT))
+static bool parse_shards(PyObject *views, VectorSearch *search) {
+    search->shard_count = PyTuple_GET_SIZE(views);
+    if (!REQUIRE(search->shard_count <= MAX_SHARD_COUNT, "shard_count=%zu exceeds %d", search->shard_count,
+                 MAX_SHARD_COUNT))
         return false;
-    for (Py_ssize_t i = 0; i < count; i++) {
+    for (size_t i = 0; i < search->shard_count; i++) {
         ShardView *view = (ShardView *)PyTuple_GET_ITEM(views, i);
-        if (!REQUIRE(Py_IS_TYPE(view, &shard_view_type) && view->shard.dimension == dimension,
-                     "shards[%zd] is not a ShardView with dimension=%zu", i, dimension))
+        if (!REQUIRE(Py_IS_TYPE(view, &shard_view_type) && view->shard.dimension == search->dimension,
+                     "shards[%zu] is not a ShardView with dimension=%zu", i, search->dimension))
             return false;
-        shards[i] = &view->shard;
+        search->shards[i] = &view->shard;
     }
     return true;
 }
 
-static bool check_segments(PyObject *segments, size_t dimension) {
-    for (Py_ssize_t i = 0; i < PyTuple_GET_SIZE(segments); i++)
-        if (!REQUIRE(Py_IS_TYPE(PyTuple_GET_ITEM(segments, i), &segment_view_type) &&
-                         get_segment(segments, i)->dimension == dimension,
-                     "segments[%zd] is not a SegmentView with dimension=%zu", i, dimension))
+static bool parse_segments(PyObject *views, VectorSearch *search) {
+    search->segment_count = PyTuple_GET_SIZE(views);
+    if (!REQUIRE(search->segment_count <= MAX_SEGMENT_COUNT, "segment_count=%zu exceeds %d", search->segment_count,
+                 MAX_SEGMENT_COUNT))
+        return false;
+    for (size_t i = 0; i < search->segment_count; i++) {
+        SegmentView *view = (SegmentView *)PyTuple_GET_ITEM(views, i);
+        if (!REQUIRE(Py_IS_TYPE(view, &segment_view_type) && view->segment.dimension == search->dimension,
+                     "segments[%zu] is not a SegmentView with dimension=%zu", i, search->dimension))
             return false;
+        search->segments[i] = &view->segment;
+    }
     return true;
 }
 
 /* Returns the rankings, their heaps and their filters in one allocation. */
 static Ranking *create_rankings(const float *queries, size_t dimension, PyObject *limits) {
-    Py_ssize_t query_count = PyTuple_GET_SIZE(limits), hit_count = 0;
-    for (Py_ssize_t i = 0; i < query_count; i++) {
-        Py_ssize_t limit = PyLong_AsSsize_t(PyTuple_GET_ITEM(limits, i));
-        if (PyErr_Occurred() ||
-            !REQUIRE(limit > 0 && limit <= MAX_LIMIT, "limit=%zd is outside 1..%d", limit, MAX_LIMIT))
-            return NULL;
-        hit_count += limit;
-    }
-    Ranking *rankings =
-        PyMem_Malloc(query_count * sizeof(Ranking) + hit_count * (sizeof(Hit) + sizeof(uint64_t)));
+    size_t query_count = PyTuple_GET_SIZE(limits), hit_count = 0, limit;
+    for (size_t i = 0; i < query_count; i++, hit_count += limit)
+        if (!parse_limit(PyTuple_GET_ITEM(limits, i), &limit)) return NULL;
+    Ranking *rankings = PyMem_Malloc(query_count * sizeof(Ranking) + hit_count * (sizeof(Hit) + sizeof(uint64_t)));
     if (!rankings) return (Ranking *)PyErr_NoMemory();
     Hit *hits = (Hit *)(rankings + query_count);
     uint64_t *filters = memset(hits + hit_count, 0, hit_count * sizeof(uint64_t));
-    for (Py_ssize_t i = 0, offset = 0; i < query_count; offset += rankings[i++].limit) {
-        rankings[i] = (Ranking){
-            .query = queries + i * dimension,
-            .hits = hits + offset,
-            .row_filter = filters + offset,
-            .limit = PyLong_AsSize_t(PyTuple_GET_ITEM(limits, i)),
-            .threshold = -INFINITY,
-        };
-    }
+    for (size_t i = 0, offset = 0; i < query_count; offset += rankings[i++].limit)
+        rankings[i] = create_ranking(queries + i * dimension, hits + offset, filters + offset,
+                                     PyLong_AsSize_t(PyTuple_GET_ITEM(limits, i)));
     return rankings;
-}
-
-static size_t find_tail_start(PyObject *segments, const Shard *shard) {
-    if (PyTuple_GET_SIZE(segments) == 0) return 0;
-    const Segment *last = get_segment(segments, PyTuple_GET_SIZE(segments) - 1);
-    for (size_t i = 0; i < last->shard_count; i++)
-        if (last->shard_numbers[i] == shard->number) return last->stops[i];
-    return 0;
 }
 
 static bool check_vectors(const Ranking *rankings, size_t count) {
@@ -91,47 +86,54 @@ static bool check_vectors(const Ranking *rankings, size_t count) {
     return true;
 }
 
+static bool check_status(SearchStatus status) {
+    if (status == SEARCH_OUT_OF_MEMORY) PyErr_NoMemory();
+    if (status == SEARCH_TIMEOUT) PyErr_SetString(PyExc_TimeoutError, "the search needs more than time_limit_s");
+    return status == SEARCH_OK;
+}
+
+/* Without queries in `batch`, ranks by the inner product. */
+static SearchStatus run_searches(const HybridIndex *index, const LexicalBatch *batch, Ranking *rankings, size_t count) {
+    SearchStatus status = SEARCH_OK;
+    if (!batch->queries) search_vectors(index->vectors, rankings, count);
+    for (size_t i = 0; batch->queries && i < count && status == SEARCH_OK; i++)
+        status = rank_hybrid(index, &batch->queries[i], &rankings[i]);
+    return status;
+}
+
 PyObject *bind_search(PyObject *Py_UNUSED(module), PyObject *arguments) {
-    PyObject *views, *segments, *limits, *lexical = Py_None, *result = NULL;
+    PyObject *shards, *segments, *limits, *lexical = Py_None, *result = NULL;
     Py_buffer queries;
-    Py_ssize_t dimension;
-    if (!PyArg_ParseTuple(arguments, "O!O!y*nO!|O", &PyTuple_Type, &views, &PyTuple_Type, &segments, &queries,
-                          &dimension, &PyTuple_Type, &limits, &lexical))
+    VectorSearch vectors;
+    HybridIndex index = {.vectors = &vectors};
+    double time_limit = INFINITY;
+    if (!PyArg_ParseTuple(arguments, "O!O!y*nO!|Offd", &PyTuple_Type, &shards, &PyTuple_Type, &segments, &queries,
+                          &vectors.dimension, &PyTuple_Type, &limits, &lexical, &index.segment_seconds,
+                          &index.exact_seconds, &time_limit))
         return NULL;
-    size_t shard_count = PyTuple_GET_SIZE(views), query_count = PyTuple_GET_SIZE(limits);
-    const Shard *shards[MAX_SHARD_COUNT];
-    Ranking *rankings = NULL, *hybrid_rankings = NULL;
-    LexicalBatch batch = {.dense_limits = limits};
-    Workspace *workspace;
-    if (check_dimension(dimension) && parse_shards(views, dimension, shards) &&
-        check_segments(segments, dimension) && check_components("queries", &queries, query_count * dimension) &&
-        (lexical == Py_None || (parse_lexical_batch(lexical, shards, shard_count, query_count, &batch) &&
-                                (hybrid_rankings = create_rankings(queries.buf, dimension, limits)))) &&
-        (rankings = create_rankings(queries.buf, dimension, batch.dense_limits)) &&
-        (workspace = acquire_workspace())) {
-        Counters counters = {0};
+    index.deadline = read_clock() + time_limit;
+    size_t query_count = PyTuple_GET_SIZE(limits);
+    Ranking *rankings = NULL;
+    LexicalBatch batch = {0};
+    Workspaces workspaces;
+    if (check_dimension(vectors.dimension) && parse_shards(shards, &vectors) && parse_segments(segments, &vectors) &&
+        check_components("queries", &queries, query_count * vectors.dimension) &&
+        (lexical == Py_None || parse_lexical_batch(lexical, vectors.shards, vectors.shard_count, query_count, &batch)) &&
+        (rankings = create_rankings(queries.buf, vectors.dimension, limits)) && acquire_workspaces(&workspaces)) {
+        vectors.workspace = workspaces.dense, vectors.counters = (Counters){0};
+        index.workspace = workspaces.hybrid, index.parts = batch.parts, index.part_count = batch.part_count;
         PyThreadState *thread = PyEval_SaveThread();
-        for (Py_ssize_t i = 0; i < PyTuple_GET_SIZE(segments); i++)
-            search_segment(get_segment(segments, i), shards, shard_count, rankings, query_count, workspace,
-                           &counters);
-        for (size_t i = 0; i < shard_count; i++)
-            rank_rows(shards[i], find_tail_start(segments, shards[i]), rankings, query_count);
-        bool is_complete = true;
-        for (size_t i = 0; hybrid_rankings && i < query_count; i++)
-            is_complete &= rank_hybrid(&batch.queries[i], batch.parts, batch.part_count, &rankings[i],
-                                       &hybrid_rankings[i], &counters);
-        Ranking *results = hybrid_rankings ? hybrid_rankings : rankings;
-        size_t size = finish_rankings(results, query_count);
+        SearchStatus status = run_searches(&index, &batch, rankings, query_count);
+        size_t size = finish_rankings(rankings, query_count);
         PyEval_RestoreThread(thread);
-        release_workspace(workspace);
+        release_workspaces(workspaces);
         PyObject *block = NULL;
-        if (check_lexical_batch(&batch) && check_vectors(rankings, query_count) && check_vectors(results, query_count))
-            block = is_complete ? PyBytes_FromStringAndSize(NULL, size) : PyErr_NoMemory();
-        if (block) write_hit_block(results, query_count, PyBytes_AS_STRING(block));
-        result = Py_BuildValue("NKK", block, counters.scanned_count, counters.reranked_count);
+        if (check_lexical_batch(&batch) && check_vectors(rankings, query_count) && check_status(status))
+            block = PyBytes_FromStringAndSize(NULL, size);
+        if (block) write_hit_block(rankings, query_count, PyBytes_AS_STRING(block));
+        result = Py_BuildValue("NKK", block, vectors.counters.scanned_count, vectors.counters.reranked_count);
     }
     PyMem_Free(rankings);
-    PyMem_Free(hybrid_rankings);
     PyMem_Free(batch.parts);
     PyMem_Free(batch.queries);
     PyBuffer_Release(&queries);

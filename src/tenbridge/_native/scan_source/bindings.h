@@ -29,7 +29,6 @@ typedef struct {
     TermPart *parts;
     LexicalQuery *queries;
     size_t part_count;
-    PyObject *dense_limits;
 } LexicalBatch;
 
 bool parse_lexical_batch(PyObject *arguments, const Shard *const *shards, size_t shard_count, size_t query_count,
@@ -54,6 +53,11 @@ static inline void release_buffers(Py_buffer *buffers, size_t count) {
 static inline bool check_dimension(Py_ssize_t dimension) {
     return REQUIRE(dimension > 0 && dimension <= MAX_DIMENSION, "dimension=%zd is outside 1..%d", dimension,
                    MAX_DIMENSION);
+}
+
+static inline bool parse_limit(PyObject *item, size_t *limit) {
+    Py_ssize_t value = *limit = PyLong_AsSsize_t(item);
+    return !PyErr_Occurred() && REQUIRE(value > 0 && value <= MAX_LIMIT, "limit=%zd is outside 1..%d", value, MAX_LIMIT);
 }
 
 static inline bool check_array(const char *name, const Py_buffer *buffer, size_t count, size_t item_size) {

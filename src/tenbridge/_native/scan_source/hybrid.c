@@ -1,350 +1,417 @@
 /* One query's hybrid search.
  *
- * The dense hits are scored first. No other row has a higher inner product than the last of them, which bounds its
- * score (MaxScore). The postings of the most selective terms are summed per row, and every row whose bound reaches
- * the k-th score is a candidate. Each gets its inner product, and then its other terms are looked up, for as long as
- * it can still reach that score. Sums are integers, so a row's score does not depend on which terms were read.
+ * Postings come first. A row needs a lexical score of at least the k-th score minus `dense_bound`, so only rows with
+ * one of the most selective terms can be hits (MaxScore). Each chunk of rows sums those terms, and then adds the
+ * others one at a time to the rows that remain possible. These wait in a queue, and their vectors are read in
+ * descending order of the lexical score.
+ *
+ * `dense_bound` starts as the product of the norms. The vector search runs only if a row without terms could be a
+ * hit, or once a lower bound would have saved more than it costs. Its hits are scored, and the last is the new bound.
+ * Sums are integers, so a row's score does not depend on the order in which its terms were added.
  */
+#define _DEFAULT_SOURCE
 #include "hybrid.h"
+
+#include <time.h>
 
 #include "buffer.h"
 
 enum {
-    WINDOW_ROWS = 1 << 15,
-    /* A value holds a lexical score above a mask of the matched terms. */
-    SCORE_SHIFT = MAX_QUERY_TERMS,
     MAX_SCORE = (1 << (32 - SCORE_SHIFT)) - 1 - MAX_QUERY_TERMS,
-    LEVEL_BITS = 9,
-    LEVEL_SHIFT = 32 - LEVEL_BITS,
-    LEVEL_COUNT = 1 << LEVEL_BITS,
-    GROUP_SIZE = 32,
-    INTERPOLATION_STEPS = 2,
-    PREFETCHED_POSTINGS = 64,
-    /* Scoring a candidate costs about as much as reading this many postings. It affects time, not results. */
-    POSTINGS_PER_CANDIDATE = 8,
+    /* A level is a range of upper bounds of the lexical score. */
+    LEVEL_SHIFT = 7,
+    LEVEL_COUNT = 1 << (32 - SCORE_SHIFT - LEVEL_SHIFT),
+    GROUP_SIZE = 16,
+    FIRST_CHUNK_ROWS = 1 << 11,
+    MAX_CHUNK_ROWS = 1 << 19,
+    MAX_QUEUE_SIZE = 1 << 20,
+    MAX_IDLE_QUEUE_BYTES = 1 << 20,
+    DENSE_LIMIT_GROWTH = 8,
 };
-_Static_assert((int)GROUP_SIZE <= (int)ROW_BATCH_SIZE, "a group must fit a RowBatch");
+_Static_assert((int)GROUP_SIZE <= (int)ROW_BATCH_SIZE && (int)GROUP_SIZE <= (int)LOOKUP_BATCH_SIZE,
+               "a group must fit a RowBatch and a batch of lookups");
+
+/* Rounding to float16 lengthens a unit vector by at most 2^-11. */
+static const float MAX_VECTOR_NORM = 1.001f;
+
+/* The constants below affect time, not results. Costs are in seconds, with cold caches. */
+static const float POSTING_COST = 1e-9f, LOOKUP_COST = 80e-9f, VECTOR_COMPONENT_COST = 0.5e-9f;
+static const float DENSE_LIMIT_EXPONENT = 0.4f;
+/* Terms that together can add at most this to a score are looked up only for rows that pass with their vectors. */
+static const float MAX_DEFERRED_SCORE = 0.25f;
+/* During the scan, only rows that would be hits with the hits' mean inner product minus this are scored. */
+static const float EAGER_MARGIN = 0.05f;
 
 typedef struct {
-    uint32_t start, stop;
-} Range;
-
-typedef struct {
-    uint32_t value, part, row_offset;
-    uint32_t next; /* In a level's chain: the next candidate's index plus 1, or 0. */
-    float dense_score;
+    uint32_t value, row, part;
+    uint32_t next;  /* In a level's chain: the next candidate's index plus 1, or 0. */
+    uint32_t rank;  /* `value` lacks the terms from this rank on. */
 } Candidate;
 
+struct HybridWorkspace {
+    RowChunk chunk;
+    TermValues values[MAX_QUERY_TERMS];
+    Buffer lists, queue;
+};
+
 typedef struct {
-    TermPart *parts;
-    size_t part_count, term_count;
-    Range *lists; /* The postings of each part and term. */
-    size_t posting_counts[MAX_QUERY_TERMS];
-    uint32_t values[MAX_QUERY_TERMS][IMPACT_CODE_COUNT];
-    float score_step, bounds[MAX_QUERY_TERMS];
-    float dense_bound; /* No row but the dense hits has a higher inner product. */
-    /* The terms that occur, by descending bound per posting. The first `read_count` are read. */
-    uint8_t order[MAX_QUERY_TERMS];
-    size_t present_count, read_count;
-    uint32_t *window; /* `window_values`, whose address costs a call. */
+    const HybridIndex *index;
+    HybridWorkspace *workspace;
     Ranking *ranking;
-    Counters *counters;
-    /* A bucket queue by level, the top bits of a value. */
-    Buffer candidates;
-    uint32_t heads[LEVEL_COUNT];
+    size_t term_count;
+    /* The terms that occur, by descending bound per posting. An index of `order` is a rank. */
+    uint8_t order[MAX_QUERY_TERMS];
+    size_t present_count, deferred_rank;
+    int32_t remaining_bounds[MAX_QUERY_TERMS + 1]; /* What the terms from a rank on can add, in steps. */
+    float score_step, vector_cost;
+    float dense_bound;     /* No row but the hits of the vector search has a higher inner product. */
+    size_t dense_limit;    /* Of the last vector search, or 0. */
+    size_t next_dense_limit;
+    float avoidable_cost;  /* What a lower `dense_bound` could have saved since the last vector search. */
+    size_t scanned_row_count, checked_count, live_count;
+    SearchStatus status;
+    /* A bucket queue of candidates. */
+    uint32_t heads[LEVEL_COUNT], level_counts[LEVEL_COUNT];
+    int top_level;
 } Search;
 
-/* Zero between windows. */
-static _Thread_local uint32_t window_values[WINDOW_ROWS];
+HybridWorkspace *create_hybrid_workspace(void) { return calloc(1, sizeof(HybridWorkspace)); }
 
-static inline Range *get_lists(const Search *search, size_t part) { return search->lists + part * search->term_count; }
-
-static inline float get_score(const Search *search, uint32_t value) { return (value >> SCORE_SHIFT) * search->score_step; }
-
-static float sum_bounds(const Search *search, size_t first_rank) {
-    float sum = 0;
-    for (size_t rank = first_rank; rank < search->present_count; rank++) sum += search->bounds[search->order[rank]];
-    return sum;
+void destroy_hybrid_workspace(HybridWorkspace *workspace) {
+    if (workspace) free(workspace->lists.data), free(workspace->queue.data);
+    free(workspace);
 }
 
-static inline void verify_read(TermPart *part, const void *start, const void *stop) {
-    part->is_damaged |= !verify_blocks(&part->blocks, start, stop);
+double read_clock(void) {
+    struct timespec time;
+    clock_gettime(CLOCK_MONOTONIC, &time);
+    return time.tv_sec + 1e-9 * time.tv_nsec;
+}
+
+/* Returns whether the search can go on for `seconds`. */
+static bool check_progress(Search *search, float seconds) {
+    double deadline = search->index->deadline;
+    if (search->workspace->queue.has_failed) search->status = SEARCH_OUT_OF_MEMORY;
+    else if (deadline < INFINITY && read_clock() + seconds > deadline) search->status = SEARCH_TIMEOUT;
+    return search->status == SEARCH_OK && !search->ranking->invalid_shard;
+}
+
+static inline PostingList *get_list(const Search *search, size_t part, size_t rank) {
+    return (PostingList *)search->workspace->lists.data + part * search->term_count + search->order[rank];
+}
+
+/* The lowest lexical score, in steps, with which a row of the inner product `dense_score` can be a hit. */
+static inline int32_t find_min_score(const Search *search, float dense_score) {
+    float threshold = search->ranking->threshold;
+    float rounding_error = 1e-6f * (fabsf(threshold) + fabsf(dense_score));
+    return clamp_value((threshold - dense_score - rounding_error) / search->score_step, 0, 1 << (32 - SCORE_SHIFT));
 }
 
 /* Preparation */
 
-static void compute_values(Search *search, const LexicalQuery *query) {
-    float saturations[IMPACT_CODE_COUNT], total_weight = 0;
-    compute_saturations(query->average_length, saturations);
-    for (size_t term = 0; term < query->term_count; term++) total_weight += query->terms[term].weight;
-    search->score_step = total_weight / MAX_SCORE;
+static void prepare_terms(Search *search, const LexicalQuery *query) {
+    const PostingList *lists = (const PostingList *)search->workspace->lists.data;
+    float gains[MAX_QUERY_TERMS], saturations[IMPACT_CODE_COUNT], total_weight = 0;
     for (size_t term = 0; term < query->term_count; term++) {
-        float scale = query->terms[term].weight / total_weight * MAX_SCORE;
-        for (size_t code = 0; code < IMPACT_CODE_COUNT; code++)
-            search->values[term][code] = (uint32_t)(int32_t)(scale * saturations[code] + 0.5f) << SCORE_SHIFT | 1 << term;
-        search->bounds[term] = query->terms[term].weight + search->score_step;
-    }
-}
-
-static inline Range check_range(uint32_t start, uint32_t stop, uint32_t size) {
-    return start <= stop && stop <= size ? (Range){start, stop} : (Range){0, 0};
-}
-
-/* Each stage runs for all parts and terms before the next, so that their cache misses overlap. */
-static void find_lists(Search *search, const QueryTerm *terms) {
-    const TermPart *end = search->parts + search->part_count;
-    Range *list = search->lists;
-    for (const TermPart *part = search->parts; part < end; part++)
-        for (size_t term = 0; term < search->term_count; term++, list++) {
-            list->start = find_term_bucket(terms[term].hash, part->scored.bucket_count);
-            __builtin_prefetch(part->scored.directory + list->start);
-        }
-    list = search->lists;
-    for (TermPart *part = search->parts; part < end; part++)
-        for (size_t term = 0; term < search->term_count; term++, list++) {
-            const uint32_t *bucket = part->scored.directory + list->start;
-            *list = check_range(bucket[0], bucket[1], part->scored.header.term_count);
-            __builtin_prefetch(part->scored.entries + list->start);
-            __builtin_prefetch(&part->scored.entries[list->stop].offset);
-            verify_read(part, bucket, bucket + 2);
-        }
-    list = search->lists;
-    for (TermPart *part = search->parts; part < end; part++)
-        for (size_t term = 0; term < search->term_count; term++, list++) {
-            const TermEntry *start = part->scored.entries + list->start, *stop = part->scored.entries + list->stop;
-            const TermEntry *entry = start;
-            while (entry < stop && entry->hash != terms[term].hash) entry++;
-            *list = entry < stop ? check_range(entry->offset, entry[1].offset, part->scored.header.posting_count)
-                                 : (Range){0, 0};
-            verify_read(part, start, stop + 1);
-            search->posting_counts[term] += list->stop - list->start;
-        }
-}
-
-static void order_terms(Search *search) {
-    float gains[MAX_QUERY_TERMS];
-    for (size_t term = 0; term < search->term_count; term++) {
-        if (!search->posting_counts[term]) continue;
-        gains[term] = search->bounds[term] / search->posting_counts[term];
+        size_t posting_count = 0;
+        for (size_t part = 0; part < search->index->part_count; part++)
+            posting_count += lists[part * query->term_count + term].count;
+        total_weight += query->terms[term].weight;
+        if (!posting_count) continue;
+        gains[term] = query->terms[term].weight / posting_count;
         size_t rank = search->present_count++;
         for (; rank && gains[search->order[rank - 1]] < gains[term]; rank--) search->order[rank] = search->order[rank - 1];
         search->order[rank] = term;
+    }
+    search->score_step = query->term_count ? total_weight / MAX_SCORE : 1;
+    search->deferred_rank = search->present_count;
+    compute_saturations(query->average_length, saturations);
+    for (size_t rank = search->present_count; rank--;) {
+        uint32_t term = search->order[rank], *values = search->workspace->values[rank];
+        float scale = query->terms[term].weight / total_weight * MAX_SCORE;
+        for (size_t code = 0; code < IMPACT_CODE_COUNT; code++)
+            values[code] = (uint32_t)(int32_t)(scale * saturations[code] + 0.5f) << SCORE_SHIFT | 1 << term;
+        /* The highest frequency in the shortest document. */
+        search->remaining_bounds[rank] =
+            search->remaining_bounds[rank + 1] + (values[FREQUENCY_LEVEL_COUNT - 1] >> SCORE_SHIFT);
+        if (search->remaining_bounds[rank] * search->score_step <= MAX_DEFERRED_SCORE) search->deferred_rank = rank;
     }
 }
 
 /* Scoring of candidates */
 
-/* Returns the value that a non-empty list adds to `row_offset`, or 0. The search widens from `index`. */
-static uint32_t find_posting_value(TermPart *part, const uint32_t *values, const uint32_t *postings, size_t count,
-                                   size_t index, uint32_t row_offset) {
-    size_t low = index, high = index;
-    for (size_t step = 4; low && postings[low] >> IMPACT_BITS > row_offset; step *= 4) low -= step < low ? step : low;
-    for (size_t step = 4; high < count - 1 && postings[high] >> IMPACT_BITS < row_offset; step *= 4)
-        high = high + step < count ? high + step : count - 1;
-    for (size_t size = high - low + 1; size > 1; size -= size / 2)
-        low += postings[low + size / 2] >> IMPACT_BITS <= row_offset ? size / 2 : 0;
-    /* The two postings around the row prove the result, whatever else the search has read. */
-    size_t next = low + (low + 1 < count);
-    uint32_t posting = postings[low];
-    bool is_bracketed = (!low || posting >> IMPACT_BITS <= row_offset) &&
-                        (next == low || postings[next] >> IMPACT_BITS > row_offset);
-    part->is_damaged |= part->blocks.checksums && !is_bracketed;
-    verify_read(part, postings + low, postings + next + 1);
-    return posting >> IMPACT_BITS == row_offset ? values[posting % IMPACT_CODE_COUNT] : 0;
+typedef struct {
+    size_t count;
+    Candidate candidates[GROUP_SIZE];
+    float dense_scores[GROUP_SIZE];
+} Group;
+
+static inline int32_t get_bound(const Search *search, const Candidate *candidate) {
+    return (candidate->value >> SCORE_SHIFT) + search->remaining_bounds[candidate->rank];
 }
 
-/* A term's rows are about uniform, so interpolation comes close. The searches advance in step. */
-static void add_term_values(const Search *search, size_t term, Candidate *group, size_t count) {
-    struct {
-        Candidate *candidate;
-        const uint32_t *postings;
-        int64_t count, index;
-        float density;
-    } probes[GROUP_SIZE], *end = probes, *probe;
-    for (Candidate *candidate = group; candidate < group + count; candidate++) {
-        const ScoredPostings *scored = &search->parts[candidate->part].scored;
-        Range list = get_lists(search, candidate->part)[term];
-        end->candidate = candidate, end->postings = scored->postings + list.start, end->count = list.stop - list.start;
-        end->density = (float)end->count / (scored->header.stop - scored->header.start + 1.0f), end->index = 0;
-        end += end->count > 0;
-    }
-    for (int step = 0; step <= INTERPOLATION_STEPS; step++)
-        for (probe = probes; probe < end; probe++) {
-            int32_t distance = probe->candidate->row_offset - (step ? probe->postings[probe->index] >> IMPACT_BITS : 0);
-            int64_t index = probe->index + (int64_t)(distance * probe->density);
-            probe->index = index < 0 ? 0 : index < probe->count ? index : probe->count - 1;
-            __builtin_prefetch(probe->postings + probe->index);
+/* Adds the remaining terms to candidates that have their inner products, offers them and empties the group. */
+static void complete_group(Search *search, Group *group) {
+    TermPart *parts = search->index->parts;
+    while (true) {
+        size_t count = 0, rank = search->present_count;
+        for (size_t i = 0; i < group->count; i++) {
+            const Candidate *candidate = &group->candidates[i];
+            if (get_bound(search, candidate) < find_min_score(search, group->dense_scores[i])) continue;
+            rank = candidate->rank < rank ? candidate->rank : rank;
+            group->candidates[count] = *candidate, group->dense_scores[count++] = group->dense_scores[i];
         }
-    for (probe = probes; probe < end; probe++) {
-        Candidate *candidate = probe->candidate;
-        candidate->value += find_posting_value(&search->parts[candidate->part], search->values[term], probe->postings,
-                                               probe->count, probe->index, candidate->row_offset);
-    }
-}
-
-/* Adds the terms from `first_rank` on to candidates that have their inner products, and offers them. */
-static void complete_group(Search *search, Candidate *group, size_t count, size_t first_rank) {
-    Ranking *ranking = search->ranking;
-    for (size_t rank = first_rank; count; rank++) {
-        float min_score = ranking->threshold - sum_bounds(search, rank);
-        size_t kept_count = 0;
-        for (size_t i = 0; i < count; i++) {
-            group[kept_count] = group[i];
-            kept_count += group[i].dense_score + get_score(search, group[i].value) >= min_score;
-        }
-        count = kept_count;
+        group->count = count;
         if (rank == search->present_count) break;
-        add_term_values(search, search->order[rank], group, count);
+        Lookup lookups[GROUP_SIZE];
+        size_t lookup_count = 0;
+        for (Candidate *candidate = group->candidates; candidate < group->candidates + count; candidate++) {
+            if (candidate->rank != rank) continue;
+            const PostingList *list = get_list(search, candidate->part, candidate->rank++);
+            lookups[lookup_count] = (Lookup){&parts[candidate->part], list, candidate->row, &candidate->value};
+            lookup_count += list->count > 0;
+        }
+        look_up_rows(lookups, lookup_count, search->workspace->values[rank]);
     }
-    for (const Candidate *each = group; each < group + count; each++) {
-        const TermPart *part = &search->parts[each->part];
-        offer_hit(ranking, (Hit){each->dense_score + get_score(search, each->value),
-                                 part->scored.header.start + each->row_offset, part->shard, each->dense_score, each->value});
+    for (size_t i = 0; i < group->count; i++) {
+        const Candidate *candidate = &group->candidates[i];
+        const TermPart *part = &parts[candidate->part];
+        float score = group->dense_scores[i] + (candidate->value >> SCORE_SHIFT) * search->score_step;
+        offer_hit(search->ranking, (Hit){score, part->scored.header.start + candidate->row, part->shard,
+                                         group->dense_scores[i], candidate->value});
+    }
+    group->count = 0;
+}
+
+static void score_group(Search *search, Group *group, const RowBatch *batch) {
+    for (size_t first = 0; first < group->count; first += CHECKSUM_LANE_COUNT) {
+        VerifiedVectors verified;
+        if (!copy_verified_vectors(batch, first, &verified, search->ranking)) return;
+        kernels->score_vectors(search->ranking->query, verified.vectors, verified.count, batch->shards[0]->dimension,
+                               group->dense_scores + first);
+    }
+    search->index->vectors->counters.reranked_count += group->count;
+    complete_group(search, group);
+}
+
+static inline int find_min_level(const Search *search, float dense_score) {
+    return find_min_score(search, dense_score) >> LEVEL_SHIFT;
+}
+
+/* Scores up to `max_count` candidates, best first, while they could be hits with the inner product `dense_score`.
+ * One group's vectors arrive from memory while the previous group is scored. */
+static void score_candidates(Search *search, float dense_score, size_t max_count) {
+    const Candidate *queue = (const Candidate *)search->workspace->queue.data;
+    Group groups[2];
+    RowBatch batches[2];
+    groups[1].count = 0;
+    for (size_t side = 0, group_count = 1;; side ^= 1, group_count++) {
+        Group *group = &groups[side];
+        group->count = batches[side].count = 0;
+        int level = search->top_level, min_level = find_min_level(search, dense_score);
+        while (group->count < GROUP_SIZE && max_count && level >= min_level) {
+            if (!search->heads[level]) {
+                level--;
+                continue;
+            }
+            const Candidate *candidate = &queue[search->heads[level] - 1];
+            const TermPart *part = &search->index->parts[candidate->part];
+            append_row(&batches[side], part->shard, part->scored.header.start + candidate->row);
+            group->candidates[group->count++] = *candidate;
+            search->heads[level] = candidate->next, search->level_counts[level]--, max_count--;
+        }
+        search->top_level = level;
+        score_group(search, &groups[side ^ 1], &batches[side ^ 1]);
+        if (!group->count || (group_count % 64 == 0 && !check_progress(search, 0))) return;
     }
 }
 
-static void score_group(Search *search, Candidate *group, size_t count) {
-    if (!count) return;
-    RowBatch batch;
-    batch.count = 0;
-    do {
-        const Candidate *candidate = &group[batch.count];
-        const TermPart *part = &search->parts[candidate->part];
-        append_row(&batch, part->shard, part->scored.header.start + candidate->row_offset);
-    } while (batch.count < count);
-    float scores[CHECKSUM_LANE_COUNT];
-    for (size_t first = 0; first < count; first += CHECKSUM_LANE_COUNT) {
-        VerifiedVectors verified;
-        if (!copy_verified_vectors(&batch, first, &verified, search->ranking)) return;
-        kernels->score_vectors(search->ranking->query, verified.vectors, verified.count, batch.shards[0]->dimension, scores);
-        for (size_t i = 0; i < verified.count; i++) group[first + i].dense_score = scores[i];
-    }
-    complete_group(search, group, count, search->read_count);
+static void clear_queue(Search *search) {
+    memset(search->heads, 0, sizeof search->heads), memset(search->level_counts, 0, sizeof search->level_counts);
+    search->workspace->queue.size = 0, search->top_level = -1;
+}
+
+/* The inner product that a row which is about to enter probably has. */
+static float estimate_dense_score(const Search *search) {
+    const Ranking *ranking = search->ranking;
+    size_t step = ranking->count / GROUP_SIZE + 1, count = 0;
+    float sum = 0;
+    for (size_t i = 0; i < ranking->count; i += step, count++) sum += ranking->hits[i].dense_score;
+    return count ? select_minimum(sum / count, search->dense_bound) : 0;
+}
+
+/* The vector search */
+
+static float estimate_dense_cost(const Search *search, size_t limit) {
+    const HybridIndex *index = search->index;
+    return index->segment_seconds * powf(limit / 10.0f, DENSE_LIMIT_EXPONENT) + index->exact_seconds +
+           limit * (search->vector_cost + search->present_count * LOOKUP_COST);
 }
 
 static void score_dense_hits(Search *search, const Ranking *dense) {
-    Candidate group[GROUP_SIZE];
-    size_t count = 0;
-    for (const Hit *hit = dense->hits; hit < dense->hits + dense->count; hit++) {
-        const TermPart *part = search->parts;
+    const TermPart *parts = search->index->parts;
+    Group group;
+    group.count = 0;
+    for (const Hit *hit = dense->hits + dense->count; hit-- > dense->hits;) {
+        const TermPart *part = parts;
         while (part->shard != hit->shard || part->scored.header.stop <= hit->row) part++;
-        group[count++] = (Candidate){0, part - search->parts, hit->row - part->scored.header.start, 0, hit->score};
-        if (count == GROUP_SIZE) complete_group(search, group, count, 0), count = 0;
+        group.candidates[group.count] = (Candidate){.row = hit->row - part->scored.header.start, .part = part - parts};
+        group.dense_scores[group.count++] = hit->score;
+        if (group.count == GROUP_SIZE) complete_group(search, &group);
     }
-    complete_group(search, group, count, 0);
+    complete_group(search, &group);
 }
 
-/* The lowest level from which a row other than the dense hits can reach the k-th score. */
-static size_t find_useful_level(const Search *search) {
-    float min_score = search->ranking->threshold - search->dense_bound - sum_bounds(search, search->read_count);
-    return clamp_value(min_score / get_score(search, 1 << LEVEL_SHIFT) - 1, 0, LEVEL_COUNT);
+/* Lowers `dense_bound`, to -INFINITY if every live row has been scored. */
+static void run_dense_search(Search *search, size_t limit) {
+    if (!check_progress(search, estimate_dense_cost(search, limit))) return;
+    Hit *hits = calloc(limit, sizeof(Hit) + sizeof(uint64_t));
+    if (!hits) {
+        search->status = SEARCH_OUT_OF_MEMORY;
+        return;
+    }
+    Ranking *ranking = search->ranking, dense = create_ranking(ranking->query, hits, (uint64_t *)(hits + limit), limit);
+    search_vectors(search->index->vectors, &dense, 1);
+    ranking->invalid_shard = dense.invalid_shard, ranking->invalid_row = dense.invalid_row;
+    score_dense_hits(search, &dense);
+    search->dense_bound = dense.threshold, search->avoidable_cost = 0;
+    search->dense_limit = limit, search->next_dense_limit = DENSE_LIMIT_GROWTH * limit;
+    free(hits);
 }
 
-/* Empties the queue, highest level first. */
-static void score_candidates(Search *search) {
-    if (!search->candidates.size) return;
-    const Candidate *candidates = (const Candidate *)search->candidates.data;
-    Candidate group[GROUP_SIZE];
-    size_t count = 0, useful_level = find_useful_level(search);
-    for (size_t level = LEVEL_COUNT; level-- > useful_level;)
-        for (uint32_t link = search->heads[level]; link; link = candidates[link - 1].next) {
-            group[count++] = candidates[link - 1];
-            if (count < GROUP_SIZE) continue;
-            score_group(search, group, count);
-            count = 0, useful_level = find_useful_level(search);
-        }
-    score_group(search, group, count);
-    memset(search->heads, 0, sizeof search->heads);
-    search->candidates.size = 0;
+/* Returns whether it ran the vector search. Like renting until the rent has reached the price, this costs at most a
+ * constant factor more than the best choice in hindsight. */
+static bool lower_costly_bound(Search *search) {
+    size_t queued_count = 0;
+    for (int level = find_min_level(search, search->dense_bound); level <= search->top_level; level++)
+        queued_count += search->level_counts[level];
+    float cost = search->avoidable_cost + queued_count * search->vector_cost;
+    if (search->next_dense_limit > MAX_LIMIT || cost <= estimate_dense_cost(search, search->next_dense_limit))
+        return false;
+    run_dense_search(search, search->next_dense_limit);
+    return true;
 }
 
 /* Reading of postings */
 
-static void enqueue_row(Search *search, size_t part_index, uint32_t row_offset, uint32_t value) {
-    const TermPart *part = &search->parts[part_index];
-    if (!is_live(part->shard, (size_t)part->scored.header.start + row_offset)) return;
-    size_t level = value >> LEVEL_SHIFT;
-    append_bytes(&search->candidates, &(Candidate){value, part_index, row_offset, search->heads[level], 0},
-                 sizeof(Candidate));
-    if (!search->candidates.has_failed) search->heads[level] = search->candidates.size / sizeof(Candidate);
-}
-
-/* A row that has only unread terms must be unable to reach the k-th score. Further terms are read if that costs less
- * than the candidates that their tighter bounds exclude. */
-static size_t count_read_terms(const Search *search) {
-    size_t rank = 0, posting_count = 0;
-    while (rank < search->present_count && search->dense_bound + sum_bounds(search, rank) >= search->ranking->threshold)
-        posting_count += search->posting_counts[search->order[rank++]];
-    for (size_t max_count = POSTINGS_PER_CANDIDATE * posting_count; rank < search->present_count; rank++)
-        if ((posting_count += search->posting_counts[search->order[rank]]) > max_count) break;
+/* A row that has none of the terms before the returned rank cannot reach `min_score`. */
+static size_t count_essential_terms(const Search *search, int32_t min_score) {
+    size_t rank = 0;
+    while (rank < search->present_count && search->remaining_bounds[rank] >= min_score) rank++;
     return rank;
 }
 
-/* Sums the first `read_count` terms and scores their candidates, one window of rows at a time. */
-static void search_part(Search *search, size_t part) {
-    uint32_t *restrict window = search->window;
-    const uint32_t *postings = search->parts[part].scored.postings;
-    const uint32_t *starts[MAX_QUERY_TERMS], *stops[MAX_QUERY_TERMS], *ends[MAX_QUERY_TERMS], *values[MAX_QUERY_TERMS];
-    size_t list_count = 0;
-    search->read_count = count_read_terms(search);
-    for (size_t rank = 0; rank < search->read_count; rank++) {
-        Range list = get_lists(search, part)[search->order[rank]];
-        starts[list_count] = postings + list.start, ends[list_count] = postings + list.stop;
-        values[list_count] = search->values[search->order[rank]];
-        list_count += list.start < list.stop;
-        search->counters->scanned_count += list.stop - list.start;
-    }
-    while (list_count) {
-        uint32_t first = UINT32_MAX;
-        for (size_t i = 0; i < list_count; i++) first = *starts[i] < first ? *starts[i] : first;
-        uint64_t limit = (uint64_t)((first >> IMPACT_BITS) + WINDOW_ROWS) << IMPACT_BITS;
-        for (size_t i = 0; i < list_count; i++) {
-            const uint32_t *next = starts[i], *end = ends[i], *term_values = values[i];
-            for (; next < end && *next < limit; next++) {
-                __builtin_prefetch(next + PREFETCHED_POSTINGS);
-                window[(*next >> IMPACT_BITS) % WINDOW_ROWS] += term_values[*next % IMPACT_CODE_COUNT];
-            }
-            stops[i] = next;
-        }
-        size_t open_count = 0, useful_level = find_useful_level(search);
-        uint32_t rejected_value = useful_level ? (useful_level << LEVEL_SHIFT) - 1 : 0;
-        for (size_t i = 0; i < list_count; i++) {
-            for (const uint32_t *next = starts[i], *stop = stops[i]; next < stop; next++) {
-                uint32_t row_offset = *next >> IMPACT_BITS, value = window[row_offset % WINDOW_ROWS];
-                window[row_offset % WINDOW_ROWS] = 0;
-                if (__builtin_expect(value > rejected_value, false)) enqueue_row(search, part, row_offset, value);
-            }
-            verify_read(&search->parts[part], starts[i], stops[i]);
-            starts[open_count] = stops[i], ends[open_count] = ends[i], values[open_count] = values[i];
-            open_count += stops[i] < ends[i];
-        }
-        list_count = open_count;
-        score_candidates(search);
-    }
-    /* Postings that changed between the two passes leave sums behind. */
-    if (search->parts[part].is_damaged) memset(window, 0, sizeof window_values);
+/* The lowest value of a possible hit to which the terms before `rank` have been added. */
+static inline uint32_t find_min_value(const Search *search, int32_t min_score, size_t rank) {
+    int32_t score = min_score - search->remaining_bounds[rank];
+    return score > 0 ? (uint32_t)score << SCORE_SHIFT : 1;
 }
 
-bool rank_hybrid(const LexicalQuery *query, TermPart *parts, size_t part_count, const Ranking *dense,
-                 Ranking *ranking, Counters *counters) {
+static void remove_dead_matches(Search *search, RowChunk *chunk) {
+    size_t count = 0, start = chunk->part->scored.header.start;
+    for (size_t i = 0; i < chunk->match_count; i++) {
+        Match match = chunk->matches[i];
+        chunk->matches[count] = match;
+        count += match.row < chunk->stop && is_live(chunk->part->shard, start + match.row);
+    }
+    search->checked_count += chunk->match_count, search->live_count += chunk->match_count = count;
+}
+
+static void enqueue_matches(Search *search, const RowChunk *chunk, size_t rank) {
+    Buffer *buffer = &search->workspace->queue;
+    if (!reserve_bytes(buffer, chunk->match_count * sizeof(Candidate))) return;
+    Candidate *queue = (Candidate *)buffer->data;
+    size_t size = buffer->size / sizeof *queue;
+    for (const Match *match = chunk->matches; match < chunk->matches + chunk->match_count; match++) {
+        Candidate candidate = {match->value, match->row, chunk->part - search->index->parts, 0, rank};
+        int level = (get_bound(search, &candidate) >> LEVEL_SHIFT) % LEVEL_COUNT;
+        candidate.next = search->heads[level], queue[size++] = candidate;
+        search->heads[level] = size, search->level_counts[level]++;
+        search->top_level = level > search->top_level ? level : search->top_level;
+    }
+    buffer->size = size * sizeof *queue;
+}
+
+/* Enqueues the possible hits among the next rows of a part, and returns the row after them. */
+static uint32_t scan_chunk(Search *search, size_t part_index, uint32_t start) {
+    RowChunk *chunk = &search->workspace->chunk;
+    TermPart *part = chunk->part = &search->index->parts[part_index];
+    int32_t min_score = find_min_score(search, search->dense_bound);
+    size_t essential_count = count_essential_terms(search, min_score), list_count = 0, rank = 0;
+    PostingList *lists[MAX_QUERY_TERMS];
+    const uint32_t *values[MAX_QUERY_TERMS];
+    for (; rank < essential_count; rank++) {
+        lists[list_count] = get_list(search, part_index, rank), values[list_count] = search->workspace->values[rank];
+        list_count += lists[list_count]->count > 0;
+    }
+    if (!list_count) return count_part_rows(part);
+    /* The k-th score rises with the logarithm of the rows scanned, so chunks double. */
+    uint32_t row_count = clamp_value(search->scanned_row_count, FIRST_CHUNK_ROWS, MAX_CHUNK_ROWS);
+    chunk->start = start, chunk->posting_count = 0;
+    chunk->stop = count_part_rows(part) - start < row_count ? count_part_rows(part) : start + row_count;
+    collect_matches(chunk, lists, values, list_count, find_min_value(search, min_score, rank));
+    if (2 * search->live_count < search->checked_count) remove_dead_matches(search, chunk);
+    for (; rank < search->deferred_rank && chunk->match_count; rank++)
+        refine_matches(chunk, get_list(search, part_index, rank), search->workspace->values[rank],
+                       find_min_value(search, min_score, rank + 1));
+    if (2 * search->live_count >= search->checked_count) remove_dead_matches(search, chunk);
+    enqueue_matches(search, chunk, rank);
+
+    float dense_score = estimate_dense_score(search);
+    if (!min_score || count_essential_terms(search, find_min_score(search, dense_score)) < essential_count)
+        search->avoidable_cost += chunk->posting_count * POSTING_COST;
+    search->index->vectors->counters.scanned_count += chunk->posting_count;
+    score_candidates(search, dense_score - EAGER_MARGIN, 4 * search->ranking->limit + GROUP_SIZE);
+    return chunk->stop;
+}
+
+static bool scan_postings(Search *search) {
+    for (size_t part = 0; part < search->index->part_count; part++)
+        for (uint32_t start = 0, stop; start < count_part_rows(&search->index->parts[part]); start = stop) {
+            stop = scan_chunk(search, part, start);
+            search->scanned_row_count += stop - start;
+            lower_costly_bound(search);
+            if (search->workspace->queue.size > MAX_QUEUE_SIZE * sizeof(Candidate))
+                score_candidates(search, search->dense_bound, SIZE_MAX), clear_queue(search);
+            if (!check_progress(search, 0) || search->dense_bound == -INFINITY) return false;
+        }
+    return true;
+}
+
+/* A row without terms ranks after all hits of the vector search, so k of those exclude it too. */
+static void score_remaining_rows(Search *search) {
+    const Ranking *ranking = search->ranking;
+    size_t limit = search->next_dense_limit > ranking->limit ? search->next_dense_limit : ranking->limit;
+    if (search->dense_limit < ranking->limit && !find_min_score(search, search->dense_bound))
+        run_dense_search(search, search->dense_limit ? ranking->limit : limit);
+    while (check_progress(search, 0) && search->dense_bound > -INFINITY)
+        if (!lower_costly_bound(search)) return score_candidates(search, search->dense_bound, SIZE_MAX);
+}
+
+static float compute_norm(const float *vector, size_t dimension) {
+    float sum = 0;
+    for (size_t d = 0; d < dimension; d++) sum += vector[d] * vector[d];
+    return sqrtf(sum);
+}
+
+SearchStatus rank_hybrid(const HybridIndex *index, const LexicalQuery *query, Ranking *ranking) {
+    HybridWorkspace *workspace = index->workspace;
     Search search = {
-        .parts = parts,
-        .part_count = part_count,
-        .term_count = query->term_count,
-        .lists = malloc((part_count * query->term_count + 1) * sizeof(Range)),
-        .dense_bound = dense->threshold,
-        .window = window_values,
+        .index = index,
+        .workspace = workspace,
         .ranking = ranking,
-        .counters = counters,
+        .term_count = query->term_count,
+        .vector_cost = index->vectors->dimension * VECTOR_COMPONENT_COST,
+        .dense_bound = MAX_VECTOR_NORM * compute_norm(ranking->query, index->vectors->dimension),
+        .next_dense_limit = query->dense_limit,
+        .top_level = -1,
     };
-    if (!search.lists) return false;
-    compute_values(&search, query);
-    find_lists(&search, query->terms);
-    order_terms(&search);
-    score_dense_hits(&search, dense);
-    /* A dense ranking that is not full holds every live row. */
-    for (size_t part = 0; dense->count == dense->limit && part < part_count; part++) search_part(&search, part);
-    free(search.lists);
-    free(search.candidates.data);
-    return !search.candidates.has_failed;
+    workspace->lists.has_failed = workspace->queue.has_failed = false, workspace->queue.size = 0;
+    if (!reserve_bytes(&workspace->lists, (index->part_count * query->term_count + 1) * sizeof(PostingList)))
+        return SEARCH_OUT_OF_MEMORY;
+    find_lists(index->parts, index->part_count, query->terms, query->term_count, (PostingList *)workspace->lists.data);
+    prepare_terms(&search, query);
+    if (scan_postings(&search)) score_remaining_rows(&search);
+    if (workspace->queue.capacity > MAX_IDLE_QUEUE_BYTES) free(workspace->queue.data), workspace->queue = (Buffer){0};
+    return search.status;
 }

@@ -1,26 +1,35 @@
 /* Hybrid ranking: the inner product plus weighted BM25 (docs/ranking.md). Nothing here needs the GIL. */
 #pragma once
 
-#include "scored_terms.h"
-#include "segment.h"
+#include "posting_lists.h"
+#include "vector_search.h"
 
-/* The scored postings of one term segment. */
-typedef struct {
-    ScoredPostings scored;
-    const Shard *shard;
-    BlockChecksums blocks;
-    bool is_damaged; /* Set by a search whose result depends on a damaged block. */
-    void *owner;     /* The memoryview, for the bindings. */
-} TermPart;
-
-/* The weights are positive. */
+/* The weights are positive. `dense_limit` is the least number of hits of a vector search for this query. */
 typedef struct {
     QueryTerm terms[MAX_QUERY_TERMS];
-    size_t term_count;
+    size_t term_count, dense_limit;
     float average_length;
 } LexicalQuery;
 
-/* Fills the empty `ranking` from the query's postings and the hits of `dense`, which has at least the same limit
- * or holds every live row. `parts` cover all live rows. Returns false when out of memory. */
-bool rank_hybrid(const LexicalQuery *query, TermPart *parts, size_t part_count, const Ranking *dense,
-                 Ranking *ranking, Counters *counters);
+/* Scratch memory for one search at a time. Only the pages in use become resident. */
+typedef struct HybridWorkspace HybridWorkspace;
+HybridWorkspace *create_hybrid_workspace(void);
+void destroy_hybrid_workspace(HybridWorkspace *workspace);
+
+/* `parts` cover all live rows of the shards of `vectors`, whose vectors have at most unit length. */
+typedef struct {
+    VectorSearch *vectors;
+    TermPart *parts;
+    size_t part_count;
+    /* The expected time of a vector search for 10 hits: in its segments, and in the rows that it scans exactly. */
+    float segment_seconds, exact_seconds;
+    double deadline; /* On the clock of `read_clock`. */
+    HybridWorkspace *workspace;
+} HybridIndex;
+
+typedef enum { SEARCH_OK, SEARCH_OUT_OF_MEMORY, SEARCH_TIMEOUT } SearchStatus;
+
+double read_clock(void);
+
+/* Fills the empty `ranking`. It is invalid if it has an invalid row, or if a part is damaged. */
+SearchStatus rank_hybrid(const HybridIndex *index, const LexicalQuery *query, Ranking *ranking);

@@ -1,6 +1,8 @@
 /* Exact scoring of rows and selection of the best hits. Nothing here needs the GIL. */
 #pragma once
 
+#include <math.h>
+
 #include "checksums.h"
 #include "kernels.h"
 
@@ -34,6 +36,11 @@ typedef struct {
     const Shard *invalid_shard;
     uint32_t invalid_row;
 } Ranking;
+
+/* `hits` has `limit` elements, and `row_filter` as many zeros. */
+static inline Ranking create_ranking(const float *query, Hit *hits, uint64_t *row_filter, size_t limit) {
+    return (Ranking){.query = query, .hits = hits, .limit = limit, .threshold = -INFINITY, .row_filter = row_filter};
+}
 
 enum { ROW_BATCH_SIZE = 64 };
 

@@ -1,0 +1,17 @@
+/* The search by inner product alone, over the segments and tails of several shards. Needs no GIL. */
+#pragma once
+
+#include "segment.h"
+
+enum { MAX_SEGMENT_COUNT = 64, MAX_LIMIT = 1 << 16 };
+
+typedef struct {
+    const Shard *shards[MAX_SHARD_COUNT];
+    const Segment *segments[MAX_SEGMENT_COUNT];
+    size_t shard_count, segment_count, dimension;
+    Workspace *workspace;
+    Counters counters;
+} VectorSearch;
+
+/* Fills the empty `rankings`. The rows after the last segment are scanned exactly. */
+void search_vectors(VectorSearch *search, Ranking *rankings, size_t ranking_count);

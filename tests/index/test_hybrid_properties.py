@@ -1,0 +1,117 @@
+"""Pruned hybrid searches of random sites against the scores of all rows."""
+
+import itertools
+
+import msgspec
+import numpy as np
+import pytest
+
+from benchmarks.index.sites import create_snapshot
+from tenbridge.encoder.lexical import LexicalModel, count_terms
+from tenbridge.index.hits import select_detailed_hits
+from tenbridge.index.hybrid import LexicalSearch
+from tenbridge.index.version_index import InvalidVectorError, VersionIndex
+from tenbridge.protocol.documents import Document
+from tenbridge.terms.segment import PendingRows
+from tests.index.support import create_vectors
+
+DIMENSION, SHARD_COUNT = 16, 2
+WORDS = np.array([f"w{first}{second}o" for first in "bcdfghkmnpqrtvxz" for second in "bcdfghkmnpqrtvxz"])
+# The expected seconds of a vector search: it runs at once, during the scan of postings, or only if it must.
+DENSE_COSTS = (0.0, 2e-5, 1e3)
+
+
+def build_postings(texts, start, stop):
+    records = [msgspec.msgpack.encode(Document("", text)) for text in texts[start:stop]]
+    return PendingRows(start, stop, 0, lambda: (range(start, stop), records)).get_scored_postings()
+
+
+class RandomSite:
+    """Rows repeat `distinct_count` documents, so they tie. Each run of rows prefers other words."""
+
+    def __init__(self, directory, seed, row_count, distinct_count):
+        self.random = random = np.random.default_rng(seed)
+        ranks = random.zipf(1.3, (distinct_count, 30)) + np.arange(distinct_count)[:, None] // 3_000 * 5
+        lengths = random.integers(0, 30, distinct_count)
+        texts = [" ".join(WORDS[row[:size] % len(WORDS)]) for row, size in zip(ranks, lengths, strict=True)]
+        self.texts, self.sources = texts, np.arange(row_count) % distinct_count
+        self.vectors = create_vectors(distinct_count, DIMENSION, seed).astype(np.float16)
+        self.index = VersionIndex(directory, DIMENSION, range(SHARD_COUNT), 0.95)
+        postings = []
+        for shard in range(SHARD_COUNT):
+            sources = self.sources[shard::SHARD_COUNT]
+            self.index.append_vectors(shard, 0, self.vectors[sources])
+            stops = np.unique([0, *(len(sources) * random.random(3) ** 0.2).astype(int), len(sources)])
+            shard_texts = [texts[source] for source in sources]
+            postings.append(
+                tuple(build_postings(shard_texts, *pair) for pair in itertools.pairwise(stops.tolist()))
+            )
+        self.postings = tuple(postings)
+
+    def prepare_scan(self, is_live):
+        shards = range(SHARD_COUNT)
+        snapshots = {shard: create_snapshot(shard, is_live[shard::SHARD_COUNT]) for shard in shards}
+        self.ids = np.empty(len(is_live), object)
+        for shard, rows in snapshots.items():
+            self.ids[shard::SHARD_COUNT] = [rows.get_id(row).decode() for row in range(rows.row_count)]
+        return self.index.prepare_scan(snapshots, True)
+
+    def create_query(self):
+        ranks = self.random.zipf(1.2, self.random.choice([1, 2, 4, 8, 20])) % len(WORDS)
+        return " ".join([*WORDS[ranks], *["absent"] * self.random.integers(2)])
+
+    def search(self, scan, vector, terms, limit, dense_cost=0.0, **options):
+        scan = scan._replace(seconds_per_query=dense_cost, exact_seconds_per_query=dense_cost)
+        block = scan.search(vector.data, (limit,), LexicalSearch(self.postings, (terms,), (10,)), **options)
+        return select_detailed_hits([block], (limit,))[0]
+
+
+@pytest.mark.parametrize(
+    ("seed", "row_count", "distinct_count"), [(1, 7, 7), (2, 900, 3), (3, 6_000, 300), (4, 40_000, 12_000)]
+)
+def test_pruned_search_returns_the_first_of_all_rows(
+    tmp_path, instruction_set, seed, row_count, distinct_count
+):
+    site = RandomSite(tmp_path, seed, row_count, distinct_count)
+    counts = count_terms(site.texts)
+    for live_share in (1, 0.3, 0.01):
+        is_live = site.random.random(row_count) < live_share
+        scan = site.prepare_scan(is_live)
+        for weight, norm in [(8, 1), (8, 1), (8, 0), (8, 5), (1, 1), (0.01, 1)]:
+            model, query = LexicalModel.from_counts(counts, weight), site.create_query()
+            vector = (norm * site.vectors[site.random.integers(distinct_count)]).astype(np.float32)
+            terms = model.parse_query(query).content
+            all_hits = site.search(scan, vector, terms, row_count)
+            scores = site.vectors.astype(np.float32) @ vector + model.score_texts([query], site.texts)[0]
+            hit_scores = {hit[1]: hit[2] for hit in all_hits}
+            assert len(all_hits) == is_live.sum()
+            np.testing.assert_allclose(
+                [hit_scores[each] for each in site.ids[is_live]], scores[site.sources[is_live]], atol=2e-3
+            )
+            for limit, dense_cost in itertools.product((1, 10, 200), DENSE_COSTS):
+                assert site.search(scan, vector, terms, limit, dense_cost) == all_hits[:limit]
+
+
+@pytest.mark.parametrize("dense_cost", DENSE_COSTS)
+def test_erased_vector_of_a_hit_fails_the_search(tmp_path, dense_cost):
+    site = RandomSite(tmp_path, 5, 2_000, 2_000)
+    scan, vector = site.prepare_scan(np.ones(2_000, bool)), site.vectors[0].astype(np.float32)
+    terms = LexicalModel(8).parse_query(site.texts[0]).content
+    assert site.search(scan, vector, terms, 1, dense_cost)[0][1] == site.ids[0]
+    site.index.erase_vectors(0, np.array([0]))
+    with pytest.raises(InvalidVectorError):
+        site.search(scan, vector, terms, 1, dense_cost)
+
+
+def test_search_beyond_its_time_limit_fails_and_affects_no_later_search(tmp_path):
+    site = RandomSite(tmp_path, 6, 2_000, 2_000)
+    scan, vector = site.prepare_scan(np.ones(2_000, bool)), site.vectors[0].astype(np.float32)
+    terms, absent_terms = (LexicalModel(8).parse_query(text).content for text in (site.texts[0], "absent"))
+    expected = site.search(scan, vector, terms, 10)
+    with pytest.raises(TimeoutError):
+        site.search(scan, vector, terms, 10, time_limit_s=-1)
+    with pytest.raises(TimeoutError):
+        site.search(scan, vector, absent_terms, 10, dense_cost=1e4, time_limit_s=1e3)
+    with pytest.raises(TimeoutError):
+        scan.search(vector.data, (10,), time_limit_s=0)
+    assert site.search(scan, vector, terms, 10, time_limit_s=1e3) == expected
