@@ -1,0 +1,260 @@
+"""One real gateway against stub sites up to 30 ms away: its latency, its CPU time per query, and overload.
+
+Processes are pinned to separate cores, if there are enough. The gateway and the stubs use the `tenbridge` of
+the running interpreter, so another build is measured with its interpreter and this repository on PYTHONPATH.
+"""
+
+import argparse
+import asyncio
+import gc
+import heapq
+import itertools
+import math
+import multiprocessing
+import os
+import random
+import re
+import resource
+import ssl
+import subprocess
+import sys
+import tempfile
+import time
+import urllib.request
+from collections import Counter
+from collections.abc import Iterator
+from concurrent.futures import ProcessPoolExecutor
+from contextlib import ExitStack, contextmanager, suppress
+from functools import cache, partial
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+import uvloop
+
+from benchmarks import stub_sites
+from benchmarks.corpus import QueryGenerator, get_corpus
+from benchmarks.http_client import ConnectionPool, Request, format_request
+from benchmarks.latency import compute_percentiles
+from tenbridge.cluster.processes import _HEAP_ENVIRONMENT
+from tenbridge.cluster.services import PROCESS_ENVIRONMENT
+from tenbridge.cluster.state import SiteAccess
+from tenbridge.encoder.loading import load_encoder
+
+QUERY_COUNT = 2_000
+WARM_UP_S = 1.0
+STARTUP_TIMEOUT_S = 120
+# A client waits this long beyond a search's timeout, so that late responses are measured.
+LATE_RESPONSE_TIMEOUT_S = 5.0
+
+
+class Search(NamedTuple):
+    message: bytes
+    ranking: int
+    k: int
+
+
+class _Hit(msgspec.Struct):
+    site: str
+    id: str
+
+
+class _Answer(msgspec.Struct):
+    hits: list[_Hit]
+    missing_sites: list[object]
+
+
+@cache
+def list_expected_hits(site_count: int, ranking: int, k: int) -> list[_Hit]:
+    sites = [f"site-{index:02}" for index in range(site_count)]
+    hits = [
+        (-score, site, rank)
+        for site in sites
+        for rank, score in enumerate(stub_sites.list_scores(site, ranking, k))
+    ]
+    return [_Hit(site, stub_sites.format_document_id(rank)) for _, site, rank in heapq.nsmallest(k, hits)]
+
+
+def classify_response(search: Search, site_count: int, status: int, body: bytes) -> str:
+    if status != 200:
+        return "refused" if status == 429 else f"status_{status}"
+    answer = msgspec.json.decode(body, type=_Answer)
+    if answer.missing_sites:
+        return "partial"
+    return "correct" if answer.hits == list_expected_hits(site_count, search.ranking, search.k) else "wrong"
+
+
+def create_searches(arguments: argparse.Namespace, token: str, model_file: Path) -> list[Search]:
+    headers = f"Host: localhost\r\nContent-Type: application/json\r\nAuthorization: Bearer {token}\r\n"
+    queries = QueryGenerator(get_corpus(arguments.seed), [100_000], 1).generate_queries(QUERY_COUNT)
+    vectors = load_encoder(model_file).encode_queries([query.text for query in queries])
+    searches = []
+    for query, vector in zip(queries, vectors, strict=True):
+        fields = {"query": query.text, "k": arguments.k or query.k, "timeout_ms": arguments.timeout_ms}
+        message = format_request("POST", "/v1/search", headers.encode(), msgspec.json.encode(fields))
+        searches.append(Search(message, stub_sites.select_ranking(vector.tobytes()), fields["k"]))
+    return searches
+
+
+async def send_searches(
+    arguments: argparse.Namespace, url: str, ca_file: Path, searches: list[Search], rate: float, start: float
+) -> list[tuple[str, float]]:
+    """Send Poisson arrivals from `start` on. Return each response's kind and latency after the warm-up."""
+    pool = ConnectionPool(url, ssl.create_default_context(cafile=ca_file), arguments.max_connections)
+    await pool.open_connections(arguments.connections)
+    generator, responses = random.Random(f"{arguments.seed}/{os.sched_getaffinity(0)}"), []
+    timeout_s, sent_count = arguments.timeout_ms / 1000 + LATE_RESPONSE_TIMEOUT_S, 0
+
+    def record_response(search: Search, due_time: float, status: int, body: bytes) -> None:
+        responses.append((search, due_time, time.monotonic() - due_time, status, body))
+
+    gc.disable()
+    await asyncio.sleep(start - time.monotonic())
+    due_time = start
+    while (due_time := due_time + generator.expovariate(rate)) < start + WARM_UP_S + arguments.duration:
+        while time.monotonic() < due_time:
+            await asyncio.sleep(0)
+        search, sent_count = generator.choice(searches), sent_count + 1
+        pool.send_request(
+            Request(search.message, due_time + timeout_s, partial(record_response, search, due_time))
+        )
+    while len(responses) < sent_count:
+        await asyncio.sleep(0.05)
+        pool.expire_requests()
+    pool.close()
+    return [
+        (classify_response(search, arguments.sites, status, body), latency_s)
+        for search, due_time, latency_s, status, body in responses
+        if due_time >= start + WARM_UP_S
+    ]
+
+
+def run_client(core: int, *arguments) -> list[tuple[str, float]]:
+    os.sched_setaffinity(0, [core])
+    return uvloop.run(send_searches(*arguments))
+
+
+def read_cpu_time(pid: int) -> float:
+    """Return the seconds of all threads of the process and of its children."""
+    cpu_s = 0.0
+    for task in Path(f"/proc/{pid}/task").iterdir():
+        with suppress(OSError):
+            cpu_s += int((task / "schedstat").read_text().split()[0]) / 1e9
+            cpu_s += sum(read_cpu_time(int(child)) for child in (task / "children").read_text().split())
+    return cpu_s
+
+
+def read_counters(site: SiteAccess, ca_file: Path) -> Counter[str]:
+    request = urllib.request.Request(
+        f"{site.gateway_urls[0]}/metrics", headers={"Authorization": f"Bearer {site.tokens['admin']}"}
+    )
+    with urllib.request.urlopen(request, context=ssl.create_default_context(cafile=ca_file)) as response:
+        pairs = re.findall(r"^tenbridge_(\w+) (\S+)$", response.read().decode(), re.MULTILINE)
+    return Counter({name: float(value) for name, value in pairs})
+
+
+@contextmanager
+def run_servers(arguments: argparse.Namespace, directory: Path, cores: Iterator[int]) -> Iterator[int]:
+    """Yield the gateway's pid."""
+    context = multiprocessing.get_context("fork")
+    barrier = context.Barrier(arguments.stub_processes + 1)
+    config_file = stub_sites.get_config_file(directory, stub_sites.GATEWAY)
+    config_file.write_text(
+        f"min_processes = {arguments.gateway_processes}\nmax_processes = {arguments.gateway_processes}\n"
+        + re.sub(r"m(in|ax)_processes = .*\n", "", config_file.read_text())
+    )
+    with ExitStack() as stack:
+        gateway_cores = list(itertools.islice(cores, arguments.gateway_cores))
+        for part in range(arguments.stub_processes):
+            indexes = range(part, arguments.sites, arguments.stub_processes)
+            stub = context.Process(target=stub_sites.serve_sites, args=(directory, indexes, barrier))
+            stub.start()
+            stack.callback(stub.kill)
+            os.sched_setaffinity(stub.pid, [next(cores)])
+        barrier.wait(STARTUP_TIMEOUT_S)
+        log = stack.enter_context((directory / "gateway.log").open("w"))
+        gateway = subprocess.Popen(
+            [sys.executable, "-m", "tenbridge.gateway", config_file],
+            env=PROCESS_ENVIRONMENT | _HEAP_ENVIRONMENT | dict(os.environ),
+            stdout=log,
+            stderr=log,
+            preexec_fn=partial(os.sched_setaffinity, 0, gateway_cores),
+        )
+        stack.callback(gateway.wait)
+        stack.callback(gateway.kill)
+        yield gateway.pid
+
+
+def wait_for_gateway(site: SiteAccess, ca_file: Path, process_count: int) -> None:
+    deadline = time.monotonic() + STARTUP_TIMEOUT_S
+    while time.monotonic() < deadline:
+        with suppress(OSError):
+            if read_counters(site, ca_file)["serving_processes"] == process_count:
+                # The gateway collects its garbage once, 3 s after its start.
+                time.sleep(3.5)
+                return
+        time.sleep(0.2)
+    raise TimeoutError(f"the gateway did not serve in process_count={process_count}")
+
+
+def format_results(responses: list[tuple[str, float]], duration_s: float, timeout_s: float) -> str:
+    """The percentiles of a kind of response cover only that kind."""
+    parts = []
+    for kind, count in Counter(kind for kind, _ in responses).most_common():
+        latency = compute_percentiles([latency_s for each, latency_s in responses if each == kind])
+        parts.append(f"{kind}={count / duration_s:.0f}/s p50={latency.p50_ms} p99={latency.p99_ms}")
+    return "; ".join([*parts, f"late={sum(latency_s > timeout_s for _, latency_s in responses)}"])
+
+
+def measure_gateway(arguments: argparse.Namespace, directory: Path) -> None:
+    site, model_file = stub_sites.provision_sites(directory, arguments.sites)
+    ca_file, cores = directory / "ca.pem", itertools.cycle(sorted(os.sched_getaffinity(0)))
+    with run_servers(arguments, directory, cores) as pid, ProcessPoolExecutor(arguments.clients) as executor:
+        client_cores = list(itertools.islice(cores, arguments.clients))
+        os.sched_setaffinity(0, client_cores)
+        searches = create_searches(arguments, site.tokens["analyst"], model_file)
+        wait_for_gateway(site, ca_file, arguments.gateway_processes)
+        for rate in arguments.rates:
+            counters = read_counters(site, ca_file)
+            start = time.monotonic() + 0.3 + 0.003 * arguments.connections * arguments.clients
+            parameters = (arguments, site.gateway_urls[0], ca_file, searches, rate / arguments.clients, start)
+            futures = [executor.submit(run_client, core, *parameters) for core in client_cores]
+            time.sleep(start + WARM_UP_S - time.monotonic())
+            start_cpu_s = read_cpu_time(pid)
+            time.sleep(arguments.duration)
+            cpu_s = read_cpu_time(pid) - start_cpu_s
+            responses = [response for future in futures for response in future.result()]
+            counters = read_counters(site, ca_file) - counters
+            batch_count = counters["search_batches_total"] or math.nan
+            print(
+                f"rate={rate:g} cpu_ms={1000 * cpu_s / len(responses):.2f}",
+                f"cores={cpu_s / arguments.duration:.2f}",
+                f"batch_size={counters['search_latency_seconds_count'] / batch_count:.1f}",
+                f"hedges={counters['site_hedges_total'] / batch_count:.2f};",
+                format_results(responses, arguments.duration, arguments.timeout_ms / 1000),
+                flush=True,
+            )
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser("python -m benchmarks.gateway_load", description=__doc__)
+    parser.add_argument("--rates", type=float, nargs="+", default=[250, 500], help="queries/s")
+    parser.add_argument("--sites", type=int, default=40)
+    parser.add_argument("--duration", type=float, default=10, help="seconds per rate")
+    parser.add_argument("--seed", type=int, default=7)
+    parser.add_argument("--k", type=int, help="default: 10, and 100 for a tenth of the queries")
+    parser.add_argument("--timeout-ms", type=int, default=1_000)
+    parser.add_argument("--gateway-processes", type=int, default=1)
+    parser.add_argument("--gateway-cores", type=int, default=1)
+    parser.add_argument("--stub-processes", type=int, default=2)
+    parser.add_argument("--clients", type=int, default=1, help="load processes")
+    parser.add_argument("--connections", type=int, default=128, help="per client, opened before the load")
+    parser.add_argument("--max-connections", type=int, default=2_048, help="per client")
+    _, max_open_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (max_open_files, max_open_files))
+    with tempfile.TemporaryDirectory() as directory:
+        measure_gateway(parser.parse_args(), Path(directory))
+
+
+if __name__ == "__main__":
+    main()
