@@ -164,7 +164,6 @@ class ChildGateway(GatewayProcess):
                 self.server.serve_connection(socket.socket(fileno=descriptors[0]))
 
     def _exchange_state(self, parent: messages.ParentState) -> messages.ChildState:
-        self.engine.batcher.process_count = parent.process_count
         self.audit.adopt_state(parent.audit)
         self.audit.forward_records()
         if parent.reload_count != self._parent_reload_count:
@@ -178,7 +177,6 @@ class ChildGateway(GatewayProcess):
             self.versions.signed_record,
             frozenset(self.versions.encoders),
             read_clock() > self._connect_deadline or self.engine.routes.is_every_site_connected(),
-            time.thread_time(),
             time.process_time(),
             self.reloader.has_failed,
         )

@@ -31,14 +31,12 @@ class ParentState(Struct, frozen=True):
     site_versions: dict[str, int]
     audit: AuditState
     reload_count: int
-    process_count: int
 
 
 class ChildState(Struct, frozen=True):
     record: Signed | None = None
     loaded_digests: frozenset[str] = frozenset()
     is_connected: bool = False
-    loop_cpu_s: float = 0.0
     process_cpu_s: float = 0.0
     reload_failed: bool = False
 

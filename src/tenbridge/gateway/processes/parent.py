@@ -19,8 +19,12 @@ from tenbridge.gateway.authentication import MAX_REVOCATION_DELAY_S
 from tenbridge.gateway.models import ModelSlots
 from tenbridge.gateway.processes import messages
 from tenbridge.gateway.processes.metrics import MetricSum, export_metrics, sum_metrics
-from tenbridge.gateway.processes.pool import ChildProcess, ProcessPool
-from tenbridge.gateway.processes.scaling import SAMPLE_INTERVAL_S, compute_max_processes
+from tenbridge.gateway.processes.pool import (
+    SAMPLE_INTERVAL_S,
+    ChildProcess,
+    ProcessPool,
+    compute_process_count,
+)
 from tenbridge.gateway.site_id import SiteIdWitness
 from tenbridge.gateway.witnesses import PolicyWitness, PositionWitness
 from tenbridge.gateway.writes.bodies import LARGE_BUDGET_BYTES, ByteBudget
@@ -47,10 +51,8 @@ class ParentGateway(GatewayProcess):
         # The last known counters of the children that have ended. Without them, a sum would decrease.
         self._ended_metrics: list[messages.MetricFamily] = []
         self._ended_cpu_s = 0.0
-        max_processes = compute_max_processes(config, consortium, len(os.sched_getaffinity(0)))
-        self.pool = ProcessPool(
-            config.min_processes, max_processes, self.server, self.tasks, self._serve_child, self._record_exit
-        )
+        process_count = compute_process_count(config, consortium, len(os.sched_getaffinity(0)))
+        self.pool = ProcessPool(process_count, self.server, self.tasks, self._serve_child, self._record_exit)
         Gauge(
             "tenbridge_serving_processes", "Processes that receive connections", registry=self.registry
         ).set_function(lambda: 1 + len(self.pool.active_children))
@@ -163,13 +165,8 @@ class ParentGateway(GatewayProcess):
         audit_state = messages.AuditState(
             self.audit.write_failure, self.audit.pending_bytes, self.audit.is_slow
         )
-        self.engine.batcher.process_count = process_count = 1 + len(self.pool.active_children)
         own_state = messages.ParentState(
-            versions.signed_record,
-            versions.site_versions,
-            audit_state,
-            self.reloader.reload_count,
-            process_count,
+            versions.signed_record, versions.site_versions, audit_state, self.reloader.reload_count
         )
         try:
             state = child.state = await child.channel.call(messages.EXCHANGE_STATE, own_state)

@@ -4,29 +4,38 @@ import asyncio
 import contextlib
 import itertools
 import logging
+import math
 import socket
 import sys
-import time
 from collections.abc import Callable
 
-from tenbridge.clock import read_clock
+from tenbridge.config import Consortium, GatewayConfig, split_address
 from tenbridge.errors import UnavailableError
 from tenbridge.gateway.processes.channel import Channel
 from tenbridge.gateway.processes.messages import RELEASE_CONNECTIONS, ChildState, MetricFamily
-from tenbridge.gateway.processes.scaling import SAMPLE_INTERVAL_S, ProcessScaler
 from tenbridge.protocol.method import Empty
 from tenbridge.service import TaskSet
 from tenbridge.web.server import HttpsServer
 
 logger = logging.getLogger(__name__)
 
-# A process takes seconds to start, so this many run without connections, ready for a step in the load.
-SPARE_PROCESS_COUNT = 3
+# Each process batches its own searches, so each further one adds messages at all sites.
+MAX_DEFAULT_PROCESS_COUNT = 4
+SAMPLE_INTERVAL_S = 0.25
 RESTART_DELAY_S = 1.0
 # `report_age_s` is counted in the parent's samples, so a pause of the whole gateway does not count.
 RECEIVE_TIMEOUT_S = 1.0
 KILL_TIMEOUT_S = 60.0
 STOP_TIMEOUT_S = 12.0
+
+
+def compute_process_count(config: GatewayConfig, consortium: Consortium, core_count: int) -> int:
+    if config.max_processes is not None:
+        return config.max_processes
+    hosts = {split_address(node.address)[0] for site in consortium.sites for node in site.nodes}
+    # The other processes of a consortium on one machine already occupy its cores.
+    own_core_count = 1 if len(hosts) == 1 else math.ceil(core_count * config.cpu_share)
+    return max(config.min_processes, min(own_core_count, MAX_DEFAULT_PROCESS_COUNT))
 
 
 class ChildProcess:
@@ -40,7 +49,6 @@ class ChildProcess:
         self.large_body_bytes = 0
         self.is_ready = False
         self.report_age_s = 0.0
-        self.sampled_cpu_s = 0.0
         self._handoff = handoff
         handoff.setblocking(False)
 
@@ -63,8 +71,7 @@ class ProcessPool:
 
     def __init__(
         self,
-        min_processes: int,
-        max_processes: int,
+        process_count: int,
         server: HttpsServer,
         tasks: TaskSet,
         on_start: Callable[[ChildProcess, TaskSet], None],
@@ -73,19 +80,18 @@ class ProcessPool:
         """`on_start` also receives a set of tasks that ends with the child."""
         self.children: list[ChildProcess] = []
         self.active_children: list[ChildProcess] = []
-        self._max_processes = max_processes
         self._server = server
-        self._tasks = tasks
         self._on_start = on_start
         self._on_exit = on_exit
-        self._scaler = ProcessScaler(min_processes)
         self._connection_numbers = itertools.count()
-        self._supervisors: list[asyncio.Task[None]] = []
         self._is_stopping = False
-        self._sample_time, self._sampled_cpu_s = read_clock(), time.thread_time()
-        if max_processes > 1:
+        self._supervisors = [
+            tasks.run_periodically(self._run_child, RESTART_DELAY_S, "run a child process")
+            for _ in range(process_count - 1)
+        ]
+        if process_count > 1:
             server.dispatch_connection = self._dispatch_connection
-            tasks.run_periodically(self._scale_processes, SAMPLE_INTERVAL_S, "scale gateway processes")
+            tasks.run_periodically(self._check_children, SAMPLE_INTERVAL_S, "check child processes")
 
     async def stop_children(self) -> None:
         """Let the children drain their connections and deliver their audit records."""
@@ -107,30 +113,12 @@ class ProcessPool:
         if index == 0 or not self.active_children[index - 1].transfer_connection(client_socket):
             self._server.serve_connection(client_socket)
 
-    async def _scale_processes(self) -> None:
+    async def _check_children(self) -> None:
         for child in self.children:
             child.report_age_s += SAMPLE_INTERVAL_S
             if child.report_age_s > KILL_TIMEOUT_S and child.process.returncode is None:
                 child.process.kill()
-        available = [child for child in self.children if child.is_available]
-        available.sort(key=lambda child: child not in self.active_children)
-        self._scaler.record_utilization(self._measure_utilization(), 1 + len(available))
-        self._activate_children(available[: self._scaler.active_count - 1])
-        process_count = min(self._scaler.active_count + SPARE_PROCESS_COUNT, self._max_processes)
-        while 1 + len(self._supervisors) < process_count:
-            self._supervisors.append(
-                self._tasks.run_periodically(self._run_child, RESTART_DELAY_S, "run a child process")
-            )
-
-    def _measure_utilization(self) -> float:
-        now, own_cpu_s = read_clock(), time.thread_time()
-        cpu_s, elapsed_s = own_cpu_s - self._sampled_cpu_s, now - self._sample_time
-        self._sample_time, self._sampled_cpu_s = now, own_cpu_s
-        for child in self.children:
-            if child in self.active_children:
-                cpu_s += child.state.loop_cpu_s - child.sampled_cpu_s
-            child.sampled_cpu_s = child.state.loop_cpu_s
-        return cpu_s / max(elapsed_s, SAMPLE_INTERVAL_S)
+        self._activate_children([child for child in self.children if child.is_available])
 
     def _activate_children(self, children: list[ChildProcess]) -> None:
         """Have clients reconnect, so that the open connections are spread over the new set of processes."""
