@@ -1,14 +1,13 @@
 """Alternatives to the mechanisms of the search path, as patches. journal/search-path.md has their figures.
 
 Name them in `TENBRIDGE_VARIANTS`, in the environment of servers that have benchmarks/stalls and the
-repository on their PYTHONPATH: for example, "duplicate_requests set_send_utilization=0.3".
+repository on their PYTHONPATH: for example, "duplicate_requests set_batch_interval=0.02".
 """
 
 import asyncio
 import math
 
-from msgspec.structs import replace
-
+from tenbridge.audit.log import AuditRecorder
 from tenbridge.executor import ScanExecutor
 from tenbridge.fanout import routing
 from tenbridge.gateway.search import batching
@@ -18,19 +17,27 @@ from tenbridge.gateway.search.sites import SiteRoutes
 
 def duplicate_requests() -> None:
     """Both nodes of a distant site scan and reply, with no cancellation between them."""
-    call_target = Scatter.call_target
-    Scatter.call_target = lambda scatter, attempt, method, request: call_target(
-        scatter, attempt, method, replace(request, tie=None)
-    )
+    encode_request = Scatter.encode_request
+    Scatter.encode_request = lambda scatter, site, tie: encode_request(scatter, site, None)
 
 
 def set_backup_round_trip(round_trip_s: float = math.inf) -> None:
     """By default no site gets a backup."""
-    SiteRoutes.compute_backup_round_trip = lambda routes, now: round_trip_s
+    SiteRoutes.backup_round_trip_s = property(lambda routes: round_trip_s, lambda routes, value: None)
 
 
-def set_send_utilization(utilization: float) -> None:
-    batching.SEND_UTILIZATION = utilization
+def set_batch_interval(interval_s: float, queue_delay_factor: float = batching.QUEUE_DELAY_FACTOR) -> None:
+    batching.BASE_INTERVAL_S, batching.INTERVAL_PER_SITE_S = interval_s, 0.0
+    batching.QUEUE_DELAY_FACTOR = queue_delay_factor
+
+
+def skip_audit_wait() -> None:
+    """The most that a gateway could gain by writing a search's record during the round trip."""
+
+    async def return_at_once(audit, deadline=math.inf) -> None:
+        pass
+
+    AuditRecorder.wait_for_records = return_at_once
 
 
 def ignore_node_latency() -> None:

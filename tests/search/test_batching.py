@@ -8,10 +8,10 @@ from tenbridge.protocol.search import MAX_BATCH_QUERIES
 
 
 class Recorder:
-    def __init__(self, send_cpu_s=0.0):
+    def __init__(self, queue_delay_s=0.0):
         self.batches = []
         self._batcher = Batcher(lambda queries: self.batches.append([each.request.query for each in queries]))
-        self._batcher.record_batch(send_cpu_s, 0.0)
+        self._batcher.record_queue_delay(queue_delay_s)
 
     def add_query(self, text, timeout_ms=300_000, **options):
         now = read_clock()
@@ -20,7 +20,7 @@ class Recorder:
 
 def test_query_waits_only_after_another_batch_and_not_beyond_its_share_of_the_timeout():
     async def add_queries():
-        recorder = Recorder(send_cpu_s=1_000)
+        recorder = Recorder(queue_delay_s=1_000)
         for text in "abc":
             recorder.add_query(text)
             await asyncio.sleep(0)

@@ -1,5 +1,6 @@
 import asyncio
 import itertools
+from functools import partial
 from types import SimpleNamespace
 
 import msgspec
@@ -35,7 +36,7 @@ from tenbridge.protocol.versions import Signed
 from tenbridge.rollout.signing import Verifier, sign_message
 from tenbridge.service import TaskSet
 from tests.index.support import create_vectors
-from tests.search.support import KEY, PUBLIC_KEY, FakeNetwork, create_record
+from tests.search.support import KEY, PUBLIC_KEY, FakeNetwork, FakePeer, create_record
 from tests.support.async_waiting import wait_until
 
 LONG_TIMEOUT_MS = 60_000
@@ -368,6 +369,44 @@ def test_only_distant_sites_get_a_backup_which_can_answer_for_them(run_scenario)
         assert sorted(tie.is_backup for tie in ties.values()) == [False, True]
         assert all(ties[tie.partner].partner == name for name, tie in ties.items())
         assert not any(peer.open_calls for peer in gateway.network.sites["site-02"])
+
+    run_scenario(scenario)
+
+
+def test_backup_is_not_awaited_and_its_node_is_asked_last(run_scenario):
+    async def scenario(gateway):
+        answer, requests = gateway.answer, []
+
+        def fail_twice(peer, request):
+            requests.append((peer.name, request.tie and request.tie.is_backup))
+            if request.tie and request.tie.is_backup:
+                return None
+            return UnreachableError("down") if len(requests) < 4 else answer("site-02", request)
+
+        for peer in gateway.network.sites["site-02"]:
+            peer.round_trip_s, peer.handler = 30, partial(fail_twice, peer)
+        assert not (await gateway.search()).missing_sites
+        names, backup_flags = zip(*requests, strict=True)
+        assert (backup_flags, len(set(names)), names[3]) == ((False, True, None, None), 3, names[1])
+
+    run_scenario(scenario)
+
+
+def test_routes_follow_a_change_of_the_nodes_of_one_site(run_scenario):
+    async def scenario(gateway):
+        network, routes = gateway.network, gateway.engine.routes
+        other_route, site = routes.get_route("site-00"), network.consortium.get_site("site-01")
+        peers, new_peer = network.sites["site-01"], FakePeer("new", partial(gateway.answer, "site-01"))
+        peers.append(new_peer)
+        nodes = (*(replace(node, shards=()) for node in site.nodes), replace(site.nodes[0], name="new"))
+        sites = tuple(
+            replace(site, nodes=nodes) if each is site else each for each in network.consortium.sites
+        )
+        network.consortium = replace(network.consortium, sites=sites)
+        gateway.engine.update_site_routes("site-01")
+        assert not (await gateway.search()).missing_sites
+        assert [len(peer.requests) for peer in peers] == [0, 0, 0, 1]
+        assert routes.get_route("site-00") is other_route
 
     run_scenario(scenario)
 

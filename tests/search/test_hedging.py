@@ -1,10 +1,9 @@
-import math
 import random
 from dataclasses import dataclass
 
 import pytest
 
-from tenbridge.fanout.routing import HEDGE_BUDGET_RATIO, HedgePolicy, Route, Target
+from tenbridge.fanout.routing import HEDGE_BUDGET_RATIO, MAX_RETURN_BACKOFF, HedgePolicy, Route, Target
 from tenbridge.fanout.state import AttemptKind, Fanout, Subrequest
 
 START = 100.0
@@ -28,14 +27,14 @@ class Harness:
         policy = HedgePolicy(max_hedges, 0.01, 0.3, max_saved_hedges)
         self.route = Route([self.targets[name] for name in "cab"], policy)
 
-    def start_fanout(self, now=START, backup_round_trip_s=math.inf, rotates=False):
+    def start_fanout(self, now=START, rotates=False):
         self.sent, self.cancelled = [], []
         if not rotates:
             self.route.request_count = 0
         self.subrequest = Subrequest(frozenset(range(5)), self.route)
         fanout = Fanout([self.subrequest])
         fanout.send_attempt = self.send_attempt
-        fanout.send_first_attempts(now, backup_round_trip_s)
+        fanout.send_first_attempts(now)
         return fanout
 
     def send_attempt(self, attempt):
@@ -47,6 +46,18 @@ class Harness:
 
     def list_cancelled_names(self):
         return sorted(attempt.target.name for attempt in self.cancelled)
+
+    def serve_requests(self, count, results):
+        """`results` has a latency or a failure for some nodes. Return the names of the nodes asked first."""
+        names = []
+        for _ in range(count):
+            fanout = self.start_fanout(rotates=True)
+            names.append(self.sent[0].target.name)
+            if isinstance(result := results.get(names[-1], 0.0), str):
+                fanout.record_failure(self.sent[0], result, START)
+            else:
+                fanout.record_success(self.sent[0], START + result)
+        return "".join(names)
 
     def select_names(self, now=START, count=6):
         names = []
@@ -150,15 +161,6 @@ def test_deferring_targets_are_retried_together_as_a_last_resort():
     assert (harness.subrequest.failure, harness.list_cancelled_names()) == (None, ["a"])
 
 
-def test_backup_is_not_awaited_because_its_target_may_have_discarded_it():
-    harness = Harness()
-    fanout = harness.start_fanout(backup_round_trip_s=-1)
-    assert harness.targets["b"].measure_overdue_time(START + 1) == 0
-    for index in (0, 2):
-        fanout.record_failure(harness.sent[index], "unreachable", START)
-    assert harness.describe_attempts() == ["a:FIRST", "b:BACKUP", "c:FAILOVER", "b:FAILOVER"]
-
-
 def test_hedge_delay_follows_the_service_time_but_not_one_stall():
     route = Harness().route
     route.record_success(0.2, START)
@@ -201,7 +203,25 @@ def test_node_that_was_disconnected_is_avoided_until_it_has_caught_up():
     assert ("a" in harness.select_names(), harness.pings) == (False, ["a"])
     assert ("a" in harness.select_names(START + 1), harness.pings) == (False, ["a", "a"])
     target.is_catching_up = False
-    assert harness.select_names() == "abcabc"
+    names = harness.serve_requests(600, {})
+    assert (names[:100].count("a"), names[-60:]) == (2, "abc" * 20)
+
+
+@pytest.mark.parametrize("result", [0.05, "overloaded", "incomplete"])
+def test_returning_node_gets_few_requests_while_it_is_slow_or_fails(result):
+    harness = Harness()
+    harness.targets["a"].is_catching_up = True
+    harness.serve_requests(30, {})
+    harness.targets["a"].is_catching_up = False
+    assert 0 < harness.serve_requests(3_000, {"a": result}).count("a") < 3_000 / MAX_RETURN_BACKOFF
+    assert harness.serve_requests(3_000, {})[-60:].count("a") == 20
+
+
+def test_returning_node_is_preferred_to_slow_peers():
+    harness = Harness()
+    harness.targets["a"].return_backoff = MAX_RETURN_BACKOFF
+    harness.targets["b"].service_time_s = harness.targets["c"].service_time_s = 0.05
+    assert set(harness.select_names()) == {"a"}
 
 
 def test_node_that_catches_up_ranks_between_brief_and_long_silence():

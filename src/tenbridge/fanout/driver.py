@@ -12,7 +12,7 @@ from tenbridge.clock import read_clock
 from tenbridge.config import SiteEntry
 from tenbridge.errors import TenbridgeError
 from tenbridge.fanout.routing import HedgePolicy, Route, Target
-from tenbridge.fanout.state import Attempt, AttemptKind, Fanout, Subrequest, UnitT, classify_error
+from tenbridge.fanout.state import Attempt, Fanout, Subrequest, UnitT, classify_error
 from tenbridge.loop_lag import TIMER_RESOLUTION_S
 from tenbridge.protocol.method import Empty, Method, ReplyT, RequestT
 from tenbridge.protocol.search import PING_SEARCH, PingReply
@@ -50,9 +50,9 @@ class FanoutDriver(Fanout[UnitT], Generic[UnitT, ReplyT]):
     def report_result(self) -> None:
         raise NotImplementedError
 
-    def start_fanout(self, now: float, backup_round_trip_s: float = math.inf) -> None:
-        self.send_first_attempts(now, backup_round_trip_s)
-        if self.pending:
+    def start_fanout(self, now: float) -> None:
+        self.send_first_attempts(now)
+        if self.has_pending():
             self._schedule_timer(now)
         else:
             self.report_result()
@@ -61,17 +61,22 @@ class FanoutDriver(Fanout[UnitT], Generic[UnitT, ReplyT]):
         if self._timer is not None:
             self._timer.cancel()
             self._timer = None
-        if self.pending:
+        if self.has_pending():
             self.cancel_pending(read_clock())
 
     def call_target(
         self, attempt: Attempt[UnitT], method: Method[RequestT, ReplyT], request: RequestT
     ) -> Callable[[], object]:
         """Implement `send_attempt` for a remote target."""
+        return self.send_body(attempt, method, _encode(request))
+
+    def send_body(
+        self, attempt: Attempt[UnitT], method: Method[RequestT, ReplyT], body: bytes
+    ) -> Callable[[], object]:
         peer = self._network.get_peer(attempt.target.name)
         timeout_s = self.deadline - attempt.send_time
-        call_id = peer.start_call(method, _encode(request), timeout_s, partial(self.handle_result, attempt))
-        return partial(peer.forget_call if attempt.kind is AttemptKind.BACKUP else peer.cancel_call, call_id)
+        call_id = peer.start_call(method, body, timeout_s, partial(self.handle_result, attempt))
+        return partial(peer.cancel_call, call_id)
 
     def handle_result(self, attempt: Attempt[UnitT], result: ReplyT | TenbridgeError) -> None:
         now = read_clock()
@@ -79,11 +84,15 @@ class FanoutDriver(Fanout[UnitT], Generic[UnitT, ReplyT]):
             self.record_failure(attempt, classify_error(result), now)
         else:
             self.record_reply(attempt, result, now)
-        if not self.pending or self.is_complete(now):
-            self._finish_fanout()
+        if not self.has_pending() or self.is_complete(now):
+            self.finish_fanout()
+
+    def finish_fanout(self) -> None:
+        self.stop_fanout()
+        self.report_result()
 
     def _schedule_timer(self, now: float) -> None:
-        due_time = min(self.deadline, *[subrequest.due_time for subrequest in self.pending])
+        due_time = min(self.deadline, *self.list_due_times())
         delay_s = max(due_time - now, TIMER_RESOLUTION_S)
         self._timer = asyncio.get_running_loop().call_later(delay_s, self._handle_timer, now + delay_s)
 
@@ -95,14 +104,10 @@ class FanoutDriver(Fanout[UnitT], Generic[UnitT, ReplyT]):
                 TIMER_RESOLUTION_S, self._handle_timer, math.inf
             )
         elif now >= self.deadline or self.is_complete(now):
-            self._finish_fanout()
+            self.finish_fanout()
         else:
             self.send_hedges(now)
             self._schedule_timer(now)
-
-    def _finish_fanout(self) -> None:
-        self.stop_fanout()
-        self.report_result()
 
 
 def create_peer_target(peer: Peer) -> Target:

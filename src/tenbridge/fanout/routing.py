@@ -17,6 +17,8 @@ SLOW_FACTOR = 1.25
 MIN_SLOW_DELAY_S = 0.001
 # Each request earns this share of a hedge.
 HEDGE_BUDGET_RATIO = 0.25
+# A node that has returned is skipped this many times after each request, until it has proved its speed.
+MAX_RETURN_BACKOFF = 16
 _ROUTE_SMOOTHING = 0.05
 _TARGET_SMOOTHING = 0.1
 _AVOIDANCE_DECAY = 0.99
@@ -62,13 +64,17 @@ class Target:
 
     `service_time_s` is its recent latency beyond the round trip. The answer to `send_ping` ends its silence,
     and updates `is_catching_up`. A node that was disconnected may have restarted, which sets that flag.
+    Afterwards `return_backoff` limits its share of the requests: a prompt reply lowers it by a quarter, and a
+    slow or failed one doubles it.
     """
 
     __slots__ = (
         "_next_poll_time",
+        "_skipped_count",
         "is_catching_up",
         "link",
         "name",
+        "return_backoff",
         "send_ping",
         "service_time_s",
         "wait_start_time",
@@ -81,14 +87,19 @@ class Target:
         self.wait_start_time = 0.0
         self.service_time_s = 0.0
         self.is_catching_up = False
+        self.return_backoff = self._skipped_count = 0
         self._next_poll_time = 0.0
 
     def record_request(self, send_time: float) -> None:
+        self._skipped_count = 0
         if self.wait_start_time <= self.link.last_receive_time:
             self.wait_start_time = send_time
 
     def record_service_time(self, sample_s: float) -> None:
         self.service_time_s += _TARGET_SMOOTHING * (sample_s - self.service_time_s)
+
+    def record_slow_attempt(self) -> None:
+        self.return_backoff = min(2 * self.return_backoff, MAX_RETURN_BACKOFF)
 
     def measure_overdue_time(self, now: float) -> float:
         """Return for how long beyond the round trip the oldest request in flight has had no message."""
@@ -97,14 +108,15 @@ class Target:
             return 0.0
         return now - self.wait_start_time - link.round_trip_s
 
-    def estimate_delay(self, now: float, catch_up_delay_s: float) -> float:
-        """Return the expected latency of a request beyond the round trip."""
+    def compute_return_penalty(self, catch_up_delay_s: float, slow_delay_s: float) -> float:
+        """Return what a node that is absent or has just returned adds to its expected latency."""
         if not self.link.is_connected:
-            self.is_catching_up = True
-            return math.inf
-        overdue_s = self.measure_overdue_time(now)
-        delay_s = overdue_s if overdue_s > self.service_time_s else self.service_time_s
-        return delay_s + catch_up_delay_s if self.is_catching_up else delay_s
+            self.is_catching_up, catch_up_delay_s = True, math.inf
+        if self.is_catching_up:
+            self.return_backoff, self._skipped_count = MAX_RETURN_BACKOFF, 0
+            return catch_up_delay_s
+        self._skipped_count += 1
+        return 0.0 if self._skipped_count > self.return_backoff else slow_delay_s
 
     def record_avoidance(self, now: float) -> None:
         """An avoided node gets no search that would show its recovery, so decay its latency, and ping it."""
@@ -144,10 +156,14 @@ class Route:
         for target in self._orders[self.request_count % len(self._orders)]:
             if target in excluded:
                 continue
-            delay_s = target.estimate_delay(now, self.policy.receive_timeout_s)
-            if (latency_s := delay_s + target.link.round_trip_s) < best_latency_s or best_target is None:
-                best_target, best_latency_s = target, latency_s
-            if delay_s <= slow_delay_s:
+            link, delay_s = target.link, target.service_time_s
+            if target.wait_start_time > link.last_receive_time:
+                delay_s = max(delay_s, target.measure_overdue_time(now))
+            if target.return_backoff or target.is_catching_up or not link.is_connected:
+                delay_s += target.compute_return_penalty(self.policy.receive_timeout_s, slow_delay_s)
+            if best_target is None or delay_s + link.round_trip_s < best_latency_s:
+                best_target, best_latency_s = target, delay_s + link.round_trip_s
+            if delay_s < slow_delay_s:
                 break
             target.record_avoidance(now)
         return best_target
@@ -155,6 +171,17 @@ class Route:
     def compute_hedge_delay(self, relative_cost: float = 1.0) -> float:
         """Return how much longer than the round trip a healthy node may take."""
         return self.policy.min_delay_s + HEDGE_FACTOR * self.service_time_s * relative_cost
+
+    def record_reply(self, target: Target, send_time: float, now: float, relative_cost: float) -> None:
+        """Record the success of a request to `target`."""
+        service_time_s = max(now - send_time - target.link.round_trip_s, 0.0) / relative_cost
+        if target.return_backoff:
+            if service_time_s > HEDGE_FACTOR * self.service_time_s + MIN_SLOW_DELAY_S:
+                target.record_slow_attempt()
+            else:
+                target.return_backoff = 3 * target.return_backoff // 4
+        target.record_service_time(service_time_s)
+        self.record_success(service_time_s, now)
 
     def record_success(self, service_time_s: float, now: float) -> None:
         self.last_success_time = now

@@ -85,6 +85,14 @@ class Subrequest(Generic[UnitT]):
         self.due_time = self.end_time = 0.0
         self.was_late = False
 
+    def open_attempt(self, target: Target, kind: AttemptKind, send_time: float) -> "Attempt[UnitT]":
+        attempt = Attempt(self, target, kind, send_time)
+        self.open_attempts.append(attempt)
+        self.attempt_count += 1
+        if target not in self.tried_targets:
+            self.tried_targets.append(target)
+        return attempt
+
 
 class Attempt(Generic[UnitT]):
     """One request to one target."""
@@ -114,33 +122,36 @@ class Fanout(Generic[UnitT]):
         """Return a function that cancels the attempt. Neither may report a result synchronously."""
         raise NotImplementedError
 
-    def send_first_attempts(self, now: float, backup_round_trip_s: float) -> None:
-        """A target that is farther than `backup_round_trip_s` gets a backup."""
+    def compute_hedge_delay(self, subrequest: Subrequest[UnitT]) -> float:
+        """Return how much longer than the round trip an attempt may take before a hedge is due."""
+        return subrequest.route.compute_hedge_delay(self._relative_cost)
+
+    def has_pending(self) -> bool:
+        return bool(self.pending)
+
+    def list_due_times(self) -> list[float]:
+        return [subrequest.due_time for subrequest in self.pending]
+
+    def send_first_attempts(self, now: float) -> None:
         for subrequest in list(self.pending):
             route = subrequest.route
             route.request_count += 1
             if (target := route.select_target(now)) is None:
                 subrequest.failure = "unreachable"
                 self._end_subrequest(subrequest, now)
-                continue
-            needs_backup = target.link.round_trip_s > backup_round_trip_s and route.policy.max_hedges
-            if needs_backup and (backup_target := route.select_target(now, (target,))):
-                subrequest.backup = Attempt(subrequest, backup_target, AttemptKind.BACKUP, now)
-            self._add_attempt(subrequest, target, AttemptKind.FIRST, now)
-            if subrequest.backup is not None:
-                subrequest.backup.cancel = self.send_attempt(subrequest.backup)
+            else:
+                self._add_attempt(subrequest, target, AttemptKind.FIRST, now)
 
     def record_success(self, attempt: Attempt[UnitT], now: float) -> None:
         subrequest, target = attempt.subrequest, attempt.target
         if self._close_attempt(attempt):
-            service_time_s = self._measure_service_time(attempt, now)
-            target.record_service_time(service_time_s)
-            subrequest.route.record_success(service_time_s, now)
+            subrequest.route.record_reply(target, attempt.send_time, now, self._relative_cost)
         else:
             subrequest.route.last_success_time = now
         for loser in subrequest.open_attempts:
             if (lower_bound_s := self._measure_service_time(loser, now)) > loser.target.service_time_s:
                 loser.target.record_service_time(lower_bound_s)
+                loser.target.record_slow_attempt()
         subrequest.failure = None
         self._end_subrequest(subrequest, now)
 
@@ -168,6 +179,8 @@ class Fanout(Generic[UnitT]):
         if not self._close_attempt(attempt):
             return
         subrequest.failure = combine_failures(failure, subrequest.failure)
+        if failure in ("overloaded", "incomplete", "timeout"):
+            attempt.target.record_slow_attempt()
         if defer:
             subrequest.deferred_targets += (attempt.target,)
         is_final = failure == "limit_exceeded"
@@ -248,15 +261,8 @@ class Fanout(Generic[UnitT]):
     def _add_attempt(
         self, subrequest: Subrequest[UnitT], target: Target, kind: AttemptKind, now: float
     ) -> None:
-        attempt = Attempt(subrequest, target, kind, now)
-        subrequest.open_attempts.append(attempt)
-        subrequest.attempt_count += 1
-        if target not in subrequest.tried_targets:
-            subrequest.tried_targets.append(target)
-        delay_s, round_trip_s = (
-            subrequest.route.compute_hedge_delay(self._relative_cost),
-            target.link.round_trip_s,
-        )
+        attempt = subrequest.open_attempt(target, kind, now)
+        delay_s, round_trip_s = self.compute_hedge_delay(subrequest), target.link.round_trip_s
         # A second hedge does not wait for another wide-area round trip.
         subrequest.due_time = (
             now + delay_s + (min(round_trip_s, delay_s) if subrequest.hedge_count else round_trip_s)

@@ -84,8 +84,9 @@ class ClientConnection(Connection):
 class Channel:
     """A connection that is opened on first use and then kept open."""
 
-    def __init__(self, peer: "Peer", trust_store: TrustStore, context: ssl.SSLContext) -> None:
+    def __init__(self, peer: "Peer", trust_store: TrustStore, context: ssl.SSLContext, is_bulk: bool) -> None:
         self.peer = peer
+        self._is_bulk = is_bulk
         self.connection: ClientConnection | None = None
         self.calls: dict[int, tuple[Method[Any, Any], Callable[[Any], None]]] = {}
         self.unsent_frames: dict[int, tuple[bytes, bytes]] = {}
@@ -103,12 +104,17 @@ class Channel:
             self._task.cancel()
         if self.connection is not None:
             self.connection.close()
-            self.connection = None
+            self._set_connection(None)
         self._fail_calls("it was removed, or this process is stopping")
 
     def fail_call(self, call_id: int, error: TenbridgeError) -> None:
         if (call := self.calls.pop(call_id, None)) is not None:
             call[1](error)
+
+    def _set_connection(self, connection: ClientConnection | None) -> None:
+        self.connection = connection
+        if not self._is_bulk:
+            self.peer.is_connected = connection is not None
 
     def _fail_calls(self, reason: str) -> None:
         self.has_failed = True
@@ -139,16 +145,17 @@ class Channel:
         delay_s = MIN_RECONNECT_DELAY_S
         while True:
             try:
-                self.connection = await self._open_connection()
+                connection = await self._open_connection()
             except OSError as error:
                 reason = str(error) or type(error).__name__
             else:
                 connect_time = read_clock()
+                self._set_connection(connection)
                 while self.unsent_frames:
-                    self.connection.send_frame(*self.unsent_frames.pop(next(iter(self.unsent_frames))))
-                await self.connection.closed.wait()
-                reason = self.connection.close_reason
-                self.connection = None
+                    connection.send_frame(*self.unsent_frames.pop(next(iter(self.unsent_frames))))
+                await connection.closed.wait()
+                reason = connection.close_reason
+                self._set_connection(None)
                 if read_clock() - connect_time > MAX_RECONNECT_DELAY_S:
                     delay_s = MIN_RECONNECT_DELAY_S
                 if self.peer.on_disconnect is not None:
@@ -174,17 +181,15 @@ class Peer:
         self.name = identity.name
         self.address = address
         self.is_closed = False
+        # Whether the channel for calls that are not bulk has a connection.
+        self.is_connected = False
         self.last_receive_time = 0.0
         self._ping_time = 0.0
         self.round_trip_s = 0.0
         self.on_disconnect: Callable[[str], None] | None = None
         # Indexed by `Method.bulk`, which is also the lowest bit of a call id.
-        self._channels = (Channel(self, trust_store, context), Channel(self, trust_store, context))
+        self._channels = [Channel(self, trust_store, context, is_bulk) for is_bulk in (False, True)]
         self._call_ids = itertools.count(2, 2)
-
-    @property
-    def is_connected(self) -> bool:
-        return self._channels[0].connection is not None
 
     def record_round_trip(self, sample_s: float) -> None:
         """Queueing only adds to a sample, so the estimate follows low samples fast and high ones slowly."""

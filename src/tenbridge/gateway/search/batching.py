@@ -12,8 +12,9 @@ from tenbridge.gateway.search.queries import MAX_BATCHED_QUERY_CHARACTERS, Query
 from tenbridge.loop_lag import TIMER_RESOLUTION_S
 from tenbridge.protocol.search import MAX_BATCH_QUERIES
 
-# The share of the event loop that sending may take. The replies take about three times as much.
-SEND_UTILIZATION = 0.12
+# The interval is 10 ms with 40 sites. A batch then takes about a third of it from the gateway's event loop.
+BASE_INTERVAL_S = 0.002
+INTERVAL_PER_SITE_S = 0.0002
 # The reported delay has each event loop's lag once, but a search waits for several turns of each.
 QUEUE_DELAY_FACTOR = 3
 # The share of its remaining time that a query may lose: by waiting, and by its batch's earlier deadline.
@@ -24,13 +25,13 @@ _SMOOTHING = 0.05
 
 
 class Batcher:
-    """The interval keeps sending within `SEND_UTILIZATION`, and grows when batches queue."""
+    """The interval is fixed for a number of sites, unless batches queue."""
 
     def __init__(self, dispatch: Callable[[list[Query]], object]) -> None:
-        self.process_count = 1
+        self.site_count = 0
         self._dispatch = dispatch
         self._queries: dict[Scope, list[Query]] = {}
-        self._send_cpu_s = self._queue_delay_s = 0.0
+        self._queue_delay_s = 0.0
         self._last_flush_time = -math.inf
         self._flush_time = math.inf
         self._handle: asyncio.Handle | None = None
@@ -40,9 +41,9 @@ class Batcher:
             self._dispatch([query])
             return
         self._queries.setdefault(query.scope, []).append(query)
-        # Each further process of a gateway adds batches, which cost all sites, or waiting. This splits that.
-        send_interval_s = math.sqrt(self.process_count) * self._send_cpu_s / SEND_UTILIZATION
-        interval_s = max(send_interval_s, QUEUE_DELAY_FACTOR * self._queue_delay_s)
+        interval_s = max(
+            BASE_INTERVAL_S + INTERVAL_PER_SITE_S * self.site_count, QUEUE_DELAY_FACTOR * self._queue_delay_s
+        )
         flush_time = min(self._last_flush_time + interval_s, now + MAX_TIMEOUT_LOSS * (query.deadline - now))
         if flush_time < self._flush_time - TIMER_RESOLUTION_S:
             self._flush_time, loop = flush_time, asyncio.get_running_loop()
@@ -53,8 +54,7 @@ class Batcher:
             else:
                 self._handle = loop.call_later(max(flush_time - now, TIMER_RESOLUTION_S), self._flush_queries)
 
-    def record_batch(self, send_cpu_s: float, queue_delay_s: float) -> None:
-        self._send_cpu_s += _SMOOTHING * (send_cpu_s - self._send_cpu_s)
+    def record_queue_delay(self, queue_delay_s: float) -> None:
         self._queue_delay_s += _SMOOTHING * (queue_delay_s - self._queue_delay_s)
 
     def _flush_queries(self) -> None:

@@ -60,7 +60,7 @@ def check_coverage(outcome: Outcome, required_count: int) -> None:
             **fields,
         )
     if len(outcome.replies) < record.confirmation_count:
-        failures = {each.unit: each.failure for each in outcome.subrequests if each.failure}
+        failures = dict(sorted(outcome.results.failures.items()))
         raise VersionUnconfirmedError(
             f"{len(outcome.replies)} of {len(record.members)} sites confirmed that "
             f"model_version={record.active.version} is current, and every search needs "

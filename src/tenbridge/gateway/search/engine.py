@@ -2,7 +2,6 @@
 
 import asyncio
 import math
-import time
 from collections.abc import Awaitable, Callable, Container
 from contextlib import ExitStack
 from functools import lru_cache
@@ -97,6 +96,13 @@ class SearchEngine:
         routes = [SiteRoutes(network, consortium, cost_class) for cost_class in CostClass]
         self.routes = routes[CostClass.SHORT]
         self._contexts = [ScatterContext(each, self._versions, self._metrics, self.routes) for each in routes]
+        self.batcher.site_count = len(consortium.sites)
+        self.routes.connect_nodes()
+
+    def update_site_routes(self, site: str) -> None:
+        """Follow a change of the nodes that hold the shards of `site`. The other routes keep their state."""
+        for context in self._contexts:
+            context.routes.update_route(site)
         self.routes.connect_nodes()
 
     async def search(
@@ -251,10 +257,9 @@ class SearchEngine:
             batch.classify_cost(),
             count_required_sites(record, scope, self._min_coverage),
         )
-        send_time, start_cpu_s = read_clock(), time.thread_time()
+        send_time = read_clock()
         scatter = Scatter(self._contexts[cost_class], record, request, scope.sites, required_count, deadline)
         result = scatter.send_requests()
-        send_cpu_s = time.thread_time() - start_cpu_s
 
         def start_prefetch() -> None:
             task = self._tasks.spawn(
@@ -274,7 +279,7 @@ class SearchEngine:
             return None
         outcome.stage_times = (dispatch_time, send_time, outcome.end_time, read_clock())
         site_delay_s = outcome.measure_queue_delay(required_count)
-        self._record_batch(queries, outcome, encoder_delay_s, site_delay_s, send_cpu_s)
+        self._record_batch(queries, outcome, encoder_delay_s, site_delay_s)
         return outcome
 
     def _record_batch(
@@ -283,7 +288,6 @@ class SearchEngine:
         outcome: Outcome,
         encoder_delay_s: float,
         site_delay_s: float | None,
-        send_cpu_s: float,
     ) -> None:
         first, now = queries[0], outcome.stage_times[-1]
         cost_class, latency_s = first.classify_cost(), now - first.arrival_time
@@ -302,7 +306,7 @@ class SearchEngine:
             else:
                 first.admission.record_batch(len(queries), queue_delay_s, latency_s, now)
             if cost_class is CostClass.SHORT and first.scope.sites is None:
-                self.batcher.record_batch(send_cpu_s, queue_delay_s)
+                self.batcher.record_queue_delay(queue_delay_s)
 
 
 def _resolve_queries(

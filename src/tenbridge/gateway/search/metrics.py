@@ -2,7 +2,6 @@
 
 from collections.abc import Sequence
 from itertools import pairwise
-from operator import attrgetter
 
 from prometheus_client import CollectorRegistry, Counter, Histogram
 
@@ -61,5 +60,6 @@ class SearchMetrics:
         for histogram, (start_time, end_time) in zip(self._stages, pairwise(times), strict=True):
             histogram.observe(end_time - start_time)
         self._queue_delay.observe(queue_delay_s)
-        slowest = max(outcome.subrequests, key=attrgetter("end_time"))
-        self._slowest_sites.labels(slowest.unit).observe(slowest.end_time - outcome.stage_times[1])
+        end_times = outcome.results.end_times
+        slowest_site = max(end_times, key=end_times.__getitem__)
+        self._slowest_sites.labels(slowest_site).observe(end_times[slowest_site] - outcome.stage_times[1])

@@ -3,11 +3,11 @@
 import copy
 import logging
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
+from typing import NamedTuple
 
 from tenbridge.clock import read_clock
 from tenbridge.errors import CorruptionError
-from tenbridge.fanout.state import Subrequest
 from tenbridge.index.hits import DetailedHit, check_hit_block, select_detailed_hits
 from tenbridge.protocol.api import Coverage
 from tenbridge.protocol.search import Failure, QueryBatch, SiteReply
@@ -16,11 +16,21 @@ from tenbridge.protocol.versions import RolloutRecord
 logger = logging.getLogger(__name__)
 
 
+class SiteResults(NamedTuple):
+    """Each member, also one that was only probed, has a reply or a failure. `attempt_counts` may omit a 1."""
+
+    replies: Mapping[str, SiteReply]
+    failures: dict[str, Failure]
+    end_times: Mapping[str, float]
+    attempt_counts: Mapping[str, int]
+    round_trips_s: Mapping[str, float]
+
+
 class Outcome:
     """`site_hits` belongs to `covered_sites`. `failures` has the other searched sites, in order of name.
 
     `rankings` and `identifier_rankings` hold a list for each query of the batch. With grouping, these still
-    repeat cases and may be longer than k. `subrequests` and `replies` also cover the sites that were probed.
+    repeat cases and may be longer than k.
     """
 
     # The times at which the batch left the batcher, was encoded, had its replies, and was merged.
@@ -31,25 +41,22 @@ class Outcome:
         record: RolloutRecord,
         batch: QueryBatch,
         searched_sites: frozenset[str] | None,
-        subrequests: Sequence[Subrequest[str]],
-        replies: Mapping[str, SiteReply],
+        results: SiteResults,
         max_shard_count: int,
     ) -> None:
         self.end_time = read_clock()
         self.record = record
-        self.subrequests = subrequests
-        self.replies = replies
-        searched = (
-            subrequests
-            if searched_sites is None
-            else [each for each in subrequests if each.unit in searched_sites]
-        )
+        self.results = results
+        self.replies = replies = results.replies
+        searched = sorted(record.members if searched_sites is None else searched_sites)
         try:
             self._merge_hits(batch, searched, max_shard_count)
         except CorruptionError:
-            self._fail_corrupt_replies(batch, searched)
+            self._fail_corrupt_replies(batch)
             self._merge_hits(batch, searched, max_shard_count)
-        self.failures: dict[str, Failure] = {each.unit: each.failure for each in searched if each.failure}
+        self.failures: dict[str, Failure] = {
+            site: results.failures[site] for site in searched if site in results.failures
+        }
         covered_count = len(self.covered_sites)
         self.coverage = Coverage(covered_count / max(len(searched), 1), covered_count, len(searched))
         self._admitted_counts = {
@@ -80,8 +87,9 @@ class Outcome:
         delays_s += [math.inf for failure in self.failures.values() if failure == "overloaded"]
         return sorted(delays_s)[required_count - 1] if len(delays_s) >= required_count else None
 
-    def _merge_hits(self, batch: QueryBatch, searched: Sequence[Subrequest[str]], shard_count: int) -> None:
-        self.covered_sites = [each.unit for each in searched if each.failure is None]
+    def _merge_hits(self, batch: QueryBatch, searched: list[str], shard_count: int) -> None:
+        failures = self.results.failures
+        self.covered_sites = [site for site in searched if site not in failures]
         self.site_hits = [self.replies[site].hits for site in self.covered_sites]
         limits = batch.compute_merge_limits(shard_count)
         self.rankings = (
@@ -99,14 +107,13 @@ class Outcome:
         if (length := len(self.replies[site].hits.identifier_counts)) != len(batch.identifiers):
             raise CorruptionError(f"identifier_counts has length={length}, expected {len(batch.identifiers)}")
 
-    def _fail_corrupt_replies(self, batch: QueryBatch, searched: Sequence[Subrequest[str]]) -> None:
-        for subrequest in [each for each in searched if each.failure is None]:
-            hits = self.replies[subrequest.unit].hits
+    def _fail_corrupt_replies(self, batch: QueryBatch) -> None:
+        for site, hits in zip(self.covered_sites, self.site_hits, strict=True):
             try:
                 check_hit_block(hits.block, len(batch.limits))
                 if batch.identifiers:
                     check_hit_block(hits.identifier_block, len(batch.limits))
-                    self._check_identifier_counts(subrequest.unit, batch)
+                    self._check_identifier_counts(site, batch)
             except CorruptionError as error:
-                logger.warning("site=%s sent malformed hits: %s", subrequest.unit, error)
-                subrequest.failure = "incomplete"
+                logger.warning("site=%s sent malformed hits: %s", site, error)
+                self.results.failures[site] = "incomplete"

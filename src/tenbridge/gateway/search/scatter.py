@@ -1,20 +1,19 @@
 """The gateway's level of the scatter-gather: one batch, to one node of every member site."""
 
 import asyncio
-import itertools
 import logging
-import secrets
 from collections.abc import Callable
 from dataclasses import dataclass
 
+import msgspec
 from msgspec.structs import replace
 
-from tenbridge.clock import read_clock
 from tenbridge.errors import CorruptionError
-from tenbridge.fanout.driver import FanoutDriver
-from tenbridge.fanout.state import Attempt, AttemptKind, Subrequest, combine_failures
+from tenbridge.fanout.flat import FlatFanout
+from tenbridge.fanout.routing import Target
+from tenbridge.fanout.state import Attempt, Subrequest, combine_failures
 from tenbridge.gateway.search.metrics import SearchMetrics
-from tenbridge.gateway.search.outcome import Outcome
+from tenbridge.gateway.search.outcome import Outcome, SiteResults
 from tenbridge.gateway.search.sites import SiteRoutes
 from tenbridge.gateway.search.versions import VersionTracker
 from tenbridge.protocol.search import (
@@ -38,8 +37,7 @@ UNRESPONSIVE_TIMEOUT_FRACTION = 0.1
 # It is below the share after which a site's router reports a silent shard.
 OVERDUE_TIMEOUT_FRACTION = 0.75
 
-# A random start keeps the ids of a restarted gateway apart from its earlier ones.
-_tie_ids = itertools.count(secrets.randbits(62))
+_encode = msgspec.msgpack.Encoder().encode
 
 
 @dataclass(frozen=True, slots=True)
@@ -59,7 +57,7 @@ def create_probe(record: RolloutRecord, checks_readiness: bool = False) -> Query
     return QueryBatch(record.active.version, record.active.sha256, b"", (), options)
 
 
-class Scatter(FanoutDriver[str, SiteReply]):
+class Scatter(FlatFanout[SiteReply]):
     """Members outside `searched_sites` get a version probe, because P5 needs their confirmations.
 
     `required_count` of the searched sites must answer.
@@ -75,50 +73,51 @@ class Scatter(FanoutDriver[str, SiteReply]):
         deadline: float,
     ) -> None:
         routes = context.routes
-        self._subrequests = [Subrequest(site, routes.get_route(site)) for site in sorted(record.members)]
         relative_cost = routes.cost_meter.compute_relative_cost(sum(request.batch.limits))
-        farthest_first = sorted(self._subrequests, key=lambda each: -routes.round_trips_s[each.unit])
-        super().__init__(routes.network, farthest_first, relative_cost, deadline)
+        method = SEARCH_SITE_BULK if request.batch.options.is_bulk else SEARCH_SITE
+        super().__init__(routes.network, method, relative_cost, deadline)
         self._context = context
         self._record = record
         self._request = request
-        self._method = SEARCH_SITE_BULK if request.batch.options.is_bulk else SEARCH_SITE
         self._searched_sites = searched_sites
         self._required_count = required_count
         self._result: asyncio.Future[Outcome | None] = asyncio.get_running_loop().create_future()
         self._replies: dict[str, SiteReply] = {}
-        self._reply_event = asyncio.Event()
-        self._tie_id = next(_tie_ids)
+        self._reply_event: asyncio.Event | None = None
+        self._closure_revisions = dict(record.closure_revisions)
+        self._bodies: dict[tuple[bool, bool, int], bytes] = {}
         self._is_superseded = False
-        self._start_time = read_clock()
-        self._unresponsive_deadline = self._start_time + UNRESPONSIVE_TIMEOUT_FRACTION * (
-            deadline - self._start_time
-        )
-        self._overdue_wait_s = OVERDUE_TIMEOUT_FRACTION * (deadline - self._start_time)
+        timeout_s = deadline - self.start_time
+        self._unresponsive_deadline = self.start_time + UNRESPONSIVE_TIMEOUT_FRACTION * timeout_s
+        self._overdue_wait_s = OVERDUE_TIMEOUT_FRACTION * timeout_s
 
     def send_requests(self) -> "asyncio.Future[Outcome | None]":
         """The result is what has arrived when every site is settled, or at the deadline.
 
         It is None if the version, the members or their quorums are superseded.
         """
-        routes, metrics, now = self._context.routes, self._context.metrics, self._start_time
+        routes, metrics = self._context.routes, self._context.metrics
+        routes.update_distances(self.start_time)
         with routes.network.flusher:
-            self.start_fanout(now, routes.compute_backup_round_trip(now))
+            backup_count = self.start_calls(
+                routes.list_farthest_first(self._record.members), routes.backup_round_trip_s
+            )
         metrics.batches.inc()
-        metrics.site_requests.inc(len(self.pending))
-        metrics.site_backups.inc(len([each for each in self.pending if each.backup]))
+        metrics.site_requests.inc(len(self.first_calls))
+        metrics.site_backups.inc(backup_count)
         return self._result
 
     async def wait_for_reply(self, site: str) -> SiteReply:
         """Never returns if `site` fails."""
         while site not in self._replies:
-            self._reply_event.clear()
+            self._reply_event = asyncio.Event()
             await self._reply_event.wait()
         return self._replies[site]
 
     def set_reply(self, site: str, reply: SiteReply) -> None:
         self._replies[site] = reply
-        self._reply_event.set()
+        if self._reply_event is not None:
+            self._reply_event.set()
 
     async def repeat_with_documents(self, site: str) -> None:
         """Replace the reply of `site` by that of a new scan, which reads the documents itself."""
@@ -136,44 +135,49 @@ class Scatter(FanoutDriver[str, SiteReply]):
         if outcome is not None and outcome.covered_sites:
             self.set_reply(site, outcome.replies[site])
 
-    def send_attempt(self, attempt: Attempt[str]) -> Callable[[], object]:
-        subrequest, request, versions = attempt.subrequest, self._request, self._context.versions
-        site, batch, tie = subrequest.unit, request.batch, None
-        if subrequest.attempt_count > 1:
-            self._context.metrics.count_attempt(attempt.kind)
-        elif attempt.kind is AttemptKind.BACKUP:
-            tie = Tie(self._tie_id, subrequest.tried_targets[0].name, True)
-        elif subrequest.backup is not None:
-            tie = Tie(self._tie_id, subrequest.backup.target.name, False)
-        if self._searched_sites is not None and site not in self._searched_sites:
-            request = SiteRequest(create_probe(self._record))
-        record = versions.signed_record if versions.site_versions.get(site, 0) < batch.version else None
-        return self.call_target(
-            attempt,
-            self._method,
-            SiteRequest(
-                request.batch,
-                record,
-                request.origins,
-                tie,
-                self._record.sequence,
-                self._record.get_closure_revision(site),
-            ),
+    def encode_request(self, site: str, tie: Tie | None) -> bytes:
+        """Requests without a tie are mostly equal, and share their bytes."""
+        request, versions = self._request, self._context.versions
+        variant = is_probed, lacks_record, policy_revision = (
+            self._searched_sites is not None and site not in self._searched_sites,
+            versions.site_versions.get(site, 0) < request.batch.version,
+            self._closure_revisions.get(site, 0),
         )
+        if tie is None and (body := self._bodies.get(variant)):
+            return body
+        batch, origins = (create_probe(self._record), b"") if is_probed else (request.batch, request.origins)
+        signed = versions.signed_record if lacks_record else None
+        body = _encode(SiteRequest(batch, signed, origins, tie, self._record.sequence, policy_revision))
+        if tie is None:
+            self._bodies[variant] = body
+        return body
+
+    def send_attempt(self, attempt: Attempt[str]) -> Callable[[], object]:
+        self._context.metrics.count_attempt(attempt.kind)
+        return super().send_attempt(attempt)
+
+    def accept_reply(self, site: str, target: Target, reply: SiteReply, now: float) -> bool:
+        return reply.failure is None and reply.record is None and self._store_reply(site, target, reply, now)
 
     def record_reply(self, attempt: Attempt[str], reply: SiteReply, now: float) -> None:
-        site = attempt.subrequest.unit
-        attempt.target.is_catching_up = reply.is_catching_up
+        if self._store_reply(attempt.subrequest.unit, attempt.target, reply, now):
+            self.record_success(attempt, now)
+        elif reply.failure is not None and not self._is_superseded:
+            self.record_failure(attempt, reply.failure, now)
+
+    def _store_reply(self, site: str, target: Target, reply: SiteReply, now: float) -> bool:
+        """Return whether the reply is a success."""
+        target.is_catching_up = reply.is_catching_up
         self._context.versions.report_site_version(site, reply.active_version)
         if reply.record is not None and self._adopt_superseding_record(reply.record):
             self._is_superseded = True
-        elif reply.failure is None:
-            self.set_reply(site, reply)
-            if self._is_searched(site):
-                self._context.routes.responsive_times[site] = now
-            self.record_success(attempt, now)
-        else:
-            self.record_failure(attempt, reply.failure, now)
+            return False
+        if reply.failure is not None:
+            return False
+        self.set_reply(site, reply)
+        if self._is_searched(site):
+            self._context.routes.responsive_times[site] = now
+        return True
 
     def is_complete(self, now: float) -> bool:
         if self._is_superseded:
@@ -187,14 +191,21 @@ class Scatter(FanoutDriver[str, SiteReply]):
             self._result.set_result(None if self._is_superseded else self._merge_replies())
 
     def _merge_replies(self) -> Outcome:
-        batch, shard_count = self._request.batch, self._context.routes.max_shard_count
+        routes, tracked = self._context.routes, self.subrequests.values()
+        results = SiteResults(
+            self._replies,
+            {each.unit: each.failure for each in tracked if each.failure},
+            self.end_times | {each.unit: each.end_time for each in tracked},
+            {each.unit: each.attempt_count for each in tracked},
+            routes.round_trips_s,
+        )
         return Outcome(
-            self._record, batch, self._searched_sites, self._subrequests, self._replies, shard_count
+            self._record, self._request.batch, self._searched_sites, results, routes.max_shard_count
         )
 
     def _has_all_needed_replies(self, searched_sites: frozenset[str]) -> bool:
         return len(self._replies) >= self._record.confirmation_count and searched_sites.isdisjoint(
-            [subrequest.unit for subrequest in self.pending]
+            [*self.first_calls, *[subrequest.unit for subrequest in self.pending]]
         )
 
     def _skip_unresponsive_sites(self, now: float) -> bool:
@@ -202,7 +213,8 @@ class Scatter(FanoutDriver[str, SiteReply]):
 
         Their attempts outlive the report, because a late success ends that state. Returns whether to stop.
         """
-        routes, elapsed_s = self._context.routes, now - self._start_time
+        self.track_all_sites()
+        routes, elapsed_s = self._context.routes, now - self.start_time
         overdue_s = OVERDUE_FACTOR * routes.policy.receive_timeout_s
         if elapsed_s >= overdue_s:
             for subrequest in self.pending:
@@ -230,18 +242,18 @@ class Scatter(FanoutDriver[str, SiteReply]):
         routes, short_routes = self._context.routes, self._context.short_routes
         site, route = subrequest.unit, subrequest.route
         if not self._is_searched(site):
-            if route.last_success_time < self._start_time:
+            if route.last_success_time < self.start_time:
                 routes.probe_overdue_times[site] = now
         elif routes is short_routes:
-            if routes.responsive_times.get(site, 0.0) < self._start_time:
-                routes.record_overdue_search(site, now - self._start_time, now)
+            if routes.responsive_times.get(site, 0.0) < self.start_time:
+                routes.record_overdue_search(site, now - self.start_time, now)
         else:
             silence_s = now - max([target.link.last_receive_time for target in route.targets])
             is_overdue = silence_s > route.policy.receive_timeout_s or (
-                short_routes.is_unresponsive(site) and short_routes.overdue_times[site] > self._start_time
+                short_routes.is_unresponsive(site) and short_routes.overdue_times[site] > self.start_time
             )
             if is_overdue:
-                routes.record_overdue_search(site, now - self._start_time, now)
+                routes.record_overdue_search(site, now - self.start_time, now)
             else:
                 routes.responsive_times[site] = now
 

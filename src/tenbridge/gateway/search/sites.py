@@ -1,6 +1,7 @@
 """A gateway's routes to the sites."""
 
 import asyncio
+import math
 import random
 from collections import defaultdict
 
@@ -42,28 +43,51 @@ class SiteRoutes:
         # A version probe needs only shard 0, so its success says nothing about searches.
         self.probe_overdue_times: dict[str, float] = {}
         self._routes: dict[str, Route] = {}
-        for site in consortium.sites:
-            targets = [create_peer_target(peer) for peer in network.get_site(site.name).peers]
-            self._routes[site.name] = Route(random.sample(targets, len(targets)), self.policy)
-        self._targets = [target for route in self._routes.values() for target in route.targets]
+        self._farthest_first: dict[tuple[str, ...], list[tuple[str, Route]]] = {}
         self._pinged_targets: set[Target] = set()
         self._distance_time = 0.0
         self.round_trips_s: defaultdict[str, float] = defaultdict(float)
+        # A request to a farther node needs a backup.
+        self.backup_round_trip_s = math.inf
+        for site in consortium.sites:
+            self.update_route(site.name)
+
+    def update_route(self, site: str) -> None:
+        """Route to the nodes that now hold the site's shards. A node that joins must prove its speed."""
+        client, previous = self.network.get_site(site), self.get_route(site)
+        serving_names = {node.name for node in client.entry.nodes if node.shards}
+        known_targets: dict[object, Target] = {target.link: target for target in previous.targets}
+        targets = []
+        for peer in [each for each in client.peers if each.name in serving_names]:
+            if (target := known_targets.get(peer)) is None:
+                target = create_peer_target(peer)
+                target.is_catching_up = bool(known_targets)
+            targets.append(target)
+        route = self._routes[site] = Route(random.sample(targets, len(targets)), self.policy)
+        route.service_time_s, route.last_success_time = previous.service_time_s, previous.last_success_time
+        self._farthest_first.clear()
 
     def get_route(self, site: str) -> Route:
         """A member that the consortium file does not list yet gets a route without targets."""
         return self._routes.get(site) or Route((), self.policy)
 
-    def compute_backup_round_trip(self, now: float) -> float:
-        """Return the round trip above which a request needs a backup.
-
-        A hedge from here costs a second round trip. At nearer sites, both fit in about the time that the
-        search takes anyway.
+    def update_distances(self, now: float) -> None:
+        """A hedge from here costs a second round trip. At sites within `backup_round_trip_s`, both fit in
+        about the time that the search takes anyway.
         """
-        if now - self._distance_time >= DISTANCE_INTERVAL_S:
-            self._distance_time = now
-            self.round_trips_s |= {site: measure_round_trip(route) for site, route in self._routes.items()}
-        return (max(self.round_trips_s.values()) + max(self.policy.min_delay_s, MIN_BACKUP_GAIN_S)) / 2
+        if now - self._distance_time < DISTANCE_INTERVAL_S:
+            return
+        self._distance_time = now
+        self._farthest_first.clear()
+        self.round_trips_s |= {site: _measure_round_trip(route) for site, route in self._routes.items()}
+        min_gain_s = max(self.policy.min_delay_s, MIN_BACKUP_GAIN_S)
+        self.backup_round_trip_s = (max(self.round_trips_s.values()) + min_gain_s) / 2
+
+    def list_farthest_first(self, sites: tuple[str, ...]) -> list[tuple[str, Route]]:
+        if (routes := self._farthest_first.get(sites)) is None:
+            ordered = sorted(sites, key=self.round_trips_s.__getitem__, reverse=True)
+            routes = self._farthest_first[sites] = [(site, self.get_route(site)) for site in ordered]
+        return routes
 
     def is_unresponsive(self, site: str) -> bool:
         return self.overdue_times.get(site, 0.0) > self.responsive_times.get(site, 0.0)
@@ -83,7 +107,7 @@ class SiteRoutes:
         )
 
     def connect_nodes(self) -> None:
-        for target in self._targets:
+        for target in self._list_targets():
             self.network.get_peer(target.name).connect()
 
     async def ping_nodes(self) -> None:
@@ -94,7 +118,7 @@ class SiteRoutes:
         for step in range(PING_STEP_COUNT):
             await asyncio.sleep(PING_CYCLE_S / PING_STEP_COUNT)
             stale_time = read_clock() - PING_CYCLE_S / 2
-            for index, target in enumerate(self._targets):
+            for index, target in enumerate(self._list_targets()):
                 if not target.link.is_connected:
                     self._pinged_targets.discard(target)
                 elif target not in self._pinged_targets or (
@@ -103,8 +127,11 @@ class SiteRoutes:
                     self._pinged_targets.add(target)
                     target.send_ping()
 
+    def _list_targets(self) -> list[Target]:
+        return [target for route in self._routes.values() for target in route.targets]
 
-def measure_round_trip(route: Route) -> float:
+
+def _measure_round_trip(route: Route) -> float:
     """Return the shortest known round trip to a site's nodes, which includes the least queueing."""
     return min(
         [target.link.round_trip_s for target in route.targets if target.link.round_trip_s], default=0.0

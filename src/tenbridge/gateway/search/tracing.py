@@ -9,7 +9,6 @@ from msgspec.structs import replace
 
 from tenbridge.gateway.search.outcome import Outcome
 from tenbridge.gateway.search.queries import Query
-from tenbridge.gateway.search.sites import measure_round_trip
 from tenbridge.protocol.api import SearchTrace, SiteTrace
 
 logger = logging.getLogger(__name__)
@@ -21,16 +20,16 @@ LOGGED_SITE_COUNT = 3
 
 
 def create_trace(query: Query, outcome: Outcome, now: float) -> SearchTrace:
-    send_time = outcome.stage_times[1]
+    send_time, results = outcome.stage_times[1], outcome.results
     sites = [
         SiteTrace(
-            each.unit,
-            _convert_to_ms(each.end_time - send_time),
-            each.attempt_count,
-            _convert_to_ms(measure_round_trip(each.route)),
-            _convert_to_ms(reply.queue_delay_s) if (reply := outcome.replies.get(each.unit)) else None,
+            site,
+            _convert_to_ms(end_time - send_time),
+            results.attempt_counts.get(site, 1),
+            _convert_to_ms(results.round_trips_s[site]),
+            _convert_to_ms(reply.queue_delay_s) if (reply := results.replies.get(site)) else None,
         )
-        for each in outcome.subrequests
+        for site, end_time in sorted(results.end_times.items())
     ]
     times = pairwise([query.arrival_time, *outcome.stage_times, now])
     batch_ms, encode_ms, scatter_ms, merge_ms, respond_ms = [
