@@ -96,11 +96,14 @@ class LocalCluster:
         if (self._directory / "cluster.json").exists():
             self._run_command("down")
 
+    def read_processes(self) -> list[Process]:
+        return self._read_cluster().processes
+
     def _read_cluster(self) -> Cluster:
         return read_cluster(self._directory / "cluster.json")
 
     def _describe_launch(self) -> bytes:
-        pids = [process.pid for process in self._read_cluster().processes]
+        pids = [process.pid for process in self.read_processes()]
         variables = ("TENBRIDGE_STALL_FRACTION", "TENBRIDGE_ROUND_TRIPS_MS")
         return msgspec.json.encode([*(self._environment[name] for name in variables), pids])
 
@@ -108,7 +111,7 @@ class LocalCluster:
         return (
             self._launch_file.exists()
             and self._launch_file.read_bytes() == self._describe_launch()
-            and all(is_running(process.pid) for process in self._read_cluster().processes)
+            and all(is_running(process.pid) for process in self.read_processes())
         )
 
     def _run_command(self, command: str, *arguments: str) -> None:
