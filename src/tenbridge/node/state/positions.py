@@ -6,10 +6,12 @@ report, because it returns nothing that this peer would not.
 """
 
 import asyncio
-import contextlib
 import logging
+import math
+from collections import deque
 from functools import partial
 
+from tenbridge.clock import read_clock
 from tenbridge.node.state.shards import LocalShards, ShardReplica
 from tenbridge.protocol.data_loss import (
     AWAIT_POSITIONS,
@@ -22,7 +24,7 @@ from tenbridge.protocol.data_loss import (
 from tenbridge.protocol.generations import get_generation
 from tenbridge.protocol.method import Empty, Identity
 from tenbridge.service import FALLBACK_INTERVAL_S, TaskSet
-from tenbridge.transport.network import Network, Peer
+from tenbridge.transport.network import IncomingCall, Network, Peer
 
 logger = logging.getLogger(__name__)
 
@@ -31,13 +33,18 @@ RECHECK_INTERVAL_S = 0.05
 CONFIRMATION_TIMEOUT_S = 2.0
 PEER_POLL_INTERVAL_S = 0.1
 PEER_TIMEOUT_S = 2.0
+_NO_ENTRY = EntryId(0, 0)
 
 
 class PositionService:
     def __init__(self, network: Network, shards: LocalShards, tasks: TaskSet) -> None:
         self._shards = shards
         self._check_event = asyncio.Event()
-        network.register(AWAIT_POSITIONS, self._await_positions)
+        # In the order of their due times, which come first.
+        self._waiting_calls: deque[tuple[float, IncomingCall, PositionReport]] = deque()
+        shards.on_applied_entry = self._handle_applied_entry
+        network.register_callback(AWAIT_POSITIONS, self._receive_report)
+        tasks.run_periodically(self._expire_calls, CHECK_INTERVAL_S, "answer position reports")
         tasks.run_periodically(self._check_logs, self._get_interval, "check log positions", self._check_event)
         network.register(READ_VERIFIED_POSITIONS, self._read_verified_positions)
         peer_names = {name for replica in shards.replicas.values() for name in replica.members}
@@ -65,31 +72,42 @@ class PositionService:
                 if shard in positions and not replica.lacks_entry(positions[shard]):
                     replica.has_peer_history = True
 
-    async def _await_positions(self, caller: Identity, report: PositionReport) -> PositionReport:
+    def _receive_report(self, call: IncomingCall, report: PositionReport) -> None:
+        """Only an entry of a shard that this node leads ends the wait early, so each write costs one call."""
         restore_time_ms = self._shards.generation.get_legacy_restore_time()
         if report.restore_time_ms < restore_time_ms:
-            return PositionReport({}, restore_time_ms)
-        known_positions = report.positions
+            call.reply(PositionReport({}, restore_time_ms))
+            return
+        gateway, has_newer_entry = call.caller.name, False
         for shard, replica in self._shards.replicas.items():
-            if shard in known_positions:
-                replica.witnessed_entries[caller.name] = known_positions[shard]
-        if self._list_lacking_replicas():
-            self._check_event.set()
-        if not self._find_newer_positions(known_positions):
-            self._shards.apply_event.clear()
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(POSITION_WAIT_S):
-                    await self._shards.apply_event.wait()
-        return PositionReport(self._find_newer_positions(known_positions), report.restore_time_ms)
+            entry = report.positions.get(shard)
+            if entry is not None and replica.witnessed_entries.get(gateway) != entry:
+                is_first_report = gateway not in replica.witnessed_entries
+                replica.witnessed_entries[gateway] = entry
+                if (is_first_report or replica.log.is_leader) and replica.lacks_entry(entry):
+                    self._check_event.set()
+            has_newer_entry |= replica.log.is_leader and _has_newer_entry(replica, report)
+        if has_newer_entry:
+            self._answer_report(call, report)
+        else:
+            self._waiting_calls.append((read_clock() + POSITION_WAIT_S - CHECK_INTERVAL_S, call, report))
 
-    def _find_newer_positions(self, known_positions: ShardPositions) -> ShardPositions:
-        """A position that continues a loss must not replace the one that reveals it."""
-        return {
-            shard: position
+    def _handle_applied_entry(self, shard: int) -> None:
+        if self._waiting_calls and self._shards.replicas[shard].log.is_leader:
+            self._answer_waiting_calls(math.inf)
+
+    def _answer_waiting_calls(self, max_due_time: float) -> None:
+        while self._waiting_calls and self._waiting_calls[0][0] <= max_due_time:
+            _, call, report = self._waiting_calls.popleft()
+            call.run_handler(self._answer_report, call, report)
+
+    def _answer_report(self, call: IncomingCall, report: PositionReport) -> None:
+        positions = {
+            shard: replica.state.term_history.last_entry
             for shard, replica in self._shards.replicas.items()
-            if (position := replica.state.term_history.last_entry) > known_positions.get(shard, EntryId(0, 0))
-            and not replica.lacks_witnessed_entry
+            if _has_newer_entry(replica, report)
         }
+        call.reply(PositionReport(positions, report.restore_time_ms))
 
     def _list_lacking_replicas(self) -> list[ShardReplica]:
         return [replica for replica in self._shards.replicas.values() if replica.lacks_witnessed_entry]
@@ -97,10 +115,19 @@ class PositionService:
     def _get_interval(self) -> float:
         return RECHECK_INTERVAL_S if self._list_lacking_replicas() else CHECK_INTERVAL_S
 
+    async def _expire_calls(self) -> None:
+        self._answer_waiting_calls(read_clock())
+
     async def _check_logs(self) -> None:
         leaders = [replica for replica in self._list_lacking_replicas() if replica.log.is_leader]
         async with asyncio.timeout(CONFIRMATION_TIMEOUT_S):
             await asyncio.gather(*map(_detect_lost_entry, leaders))
+
+
+def _has_newer_entry(replica: ShardReplica, report: PositionReport) -> bool:
+    """A position that continues a loss must not replace the one that reveals it."""
+    known_entry = report.positions.get(replica.shard, _NO_ENTRY)
+    return replica.state.term_history.last_entry > known_entry and not replica.lacks_witnessed_entry
 
 
 async def _detect_lost_entry(replica: ShardReplica) -> None:

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import secrets
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -213,8 +213,8 @@ class LocalShards:
         self.signed_record: Signed | None = None
         self.policy = SitePolicy()
         self.is_restart_needed = False
-        # Set whenever a replica has applied an entry.
-        self.apply_event = asyncio.Event()
+        # Called with the shard whenever a replica has applied an entry.
+        self.on_applied_entry: Callable[[int], None] = lambda shard: None
         self._network = network
         self.indexes: Mapping[str, VersionIndex] = {}
         self._snapshot: NodeSnapshot | None = None
@@ -227,7 +227,7 @@ class LocalShards:
             if name in members:
                 state = _open_state(directory, shard, is_replicated=len(members) > 1)
                 state.on_vectors = partial(self._store_vectors, shard)
-                state.on_change = self._handle_applied_entry
+                state.on_change = partial(self._handle_applied_entry, shard)
                 state.on_control_change = partial(self._handle_control_change, state)
                 self._handle_control_change(state)
                 groups[shard] = (members, state)
@@ -339,9 +339,9 @@ class LocalShards:
             self.policy = policy
             self.report_change()
 
-    def _handle_applied_entry(self) -> None:
-        self._discard_snapshot()
-        self.apply_event.set()
+    def _handle_applied_entry(self, shard: int) -> None:
+        self._snapshot = None
+        self.on_applied_entry(shard)
 
     def _handle_new_generation(self, replica: ShardReplica) -> None:
         """The open indexes may hold rows that the shard has lost, and only a start discards those."""
