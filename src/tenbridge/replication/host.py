@@ -6,6 +6,7 @@ import logging
 import zlib
 from collections import defaultdict
 from collections.abc import Callable, Coroutine, Mapping, Sequence
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -193,7 +194,29 @@ class ReplicationHost:
     async def run_blocking(self, function: Callable[..., Result], *arguments: object) -> Result:
         return await self._threads.submit_call(function, *arguments)
 
+    def start_blocking(
+        self, group: int, on_success: Callable[[], None], function: Callable[..., None], *arguments: object
+    ) -> None:
+        if self._loop is not None:
+            on_completion = partial(self._finish_blocking, group, on_success)
+            self._threads.start_call(self._loop, on_completion, function, *arguments)
+
     # Event-loop callbacks
+
+    def _finish_blocking(
+        self, group: int, on_success: Callable[[], None], result: None, error: BaseException | None
+    ) -> None:
+        if self._loop is None:
+            return
+        try:
+            if error is not None:
+                raise error
+            on_success()
+        except Exception as failure:
+            self._report_failure(failure)
+        self._scheduled_groups[group] = None
+        if not self._is_turn_scheduled:
+            self._run_turn()
 
     def _schedule_turn(self) -> None:
         if not self._is_turn_scheduled and self._loop is not None:

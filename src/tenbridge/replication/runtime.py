@@ -20,3 +20,11 @@ class Runtime(Protocol):
 
     async def run_blocking(self, function: Callable[..., Result], *arguments: object) -> Result:
         """Call `function` in one of the host's threads."""
+
+    def start_blocking(
+        self, group: int, on_success: Callable[[], None], function: Callable[..., None], *arguments: object
+    ) -> None:
+        """Like `run_blocking` without a task. The group's output is processed after `on_success`.
+
+        An exception of either function stops the host.
+        """

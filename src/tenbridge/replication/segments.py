@@ -75,6 +75,8 @@ class SegmentedLog:
         self._locations = array("Q")
         self._segment_numbers: list[int] = []
         self._file: BinaryIO | None = None
+        self._file_size = 0
+        self._synced_position_file: int | None = None
         self._synced_position = Position(0, 0)
         self._synced_position_path = directory.with_suffix(".synced")
 
@@ -129,15 +131,13 @@ class SegmentedLog:
     def _write_synced_position(self, position: Position) -> None:
         if position == self._synced_position:
             return
-        descriptor = os.open(self._synced_position_path, os.O_WRONLY | os.O_CREAT, 0o600)
-        try:
-            os.write(descriptor, _Record(position.log_index, position.term).encode())
-            if self._is_only_copy or LOST_POSITION in (position, self._synced_position):
-                os.fdatasync(descriptor)
-            if position == LOST_POSITION or self._synced_position == Position(0, 0):
-                sync_path(self._directory.parent)
-        finally:
-            os.close(descriptor)
+        if self._synced_position_file is None:
+            self._synced_position_file = os.open(self._synced_position_path, os.O_WRONLY | os.O_CREAT, 0o600)
+        os.pwrite(self._synced_position_file, _Record(position.log_index, position.term).encode(), 0)
+        if self._is_only_copy or LOST_POSITION in (position, self._synced_position):
+            os.fdatasync(self._synced_position_file)
+        if position == LOST_POSITION or self._synced_position == (0, 0):
+            sync_path(self._directory.parent)
         self._synced_position = position
 
     def _scan_segment(self, segment_number: int) -> Iterator[tuple[int, _Record]]:
@@ -170,7 +170,7 @@ class SegmentedLog:
         for index, entry in enumerate(write.entries, previous_index + 1):
             records.append(_Record(index, entry.term, previous_term, entry.payload))
             previous_term = entry.term
-        if self._file is None or self._file.tell() >= self._segment_bytes:
+        if self._file is None or self._file_size >= self._segment_bytes:
             self._locations.extend(self._start_segment(records))
         else:
             self._locations.extend(self._write_records(self._file, self._segment_numbers[-1], records))
@@ -184,21 +184,21 @@ class SegmentedLog:
         path = self._get_path(segment_number)
         temporary_path = path.with_suffix(".tmp")
         self._file = os.fdopen(os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "wb")
-        self._file.write(_Record(_TERM_RECORD_INDEX, self._term, 0, self._base_index.to_bytes(8)).encode())
+        self._file_size = self._file.write(
+            _Record(_TERM_RECORD_INDEX, self._term, 0, self._base_index.to_bytes(8)).encode()
+        )
         locations = self._write_records(self._file, segment_number, records)
         temporary_path.rename(path)
         sync_path(self._directory)
         self._segment_numbers.append(segment_number)
         return locations
 
-    @staticmethod
-    def _write_records(file: BinaryIO, segment_number: int, records: Iterable[_Record]) -> list[int]:
+    def _write_records(self, file: BinaryIO, segment_number: int, records: Iterable[_Record]) -> list[int]:
         locations = []
-        offset = file.tell()
         for record in records:
             if record.log_index != _TERM_RECORD_INDEX:
-                locations.append(segment_number << _OFFSET_BITS | offset)
-            offset += file.write(record.encode())
+                locations.append(segment_number << _OFFSET_BITS | self._file_size)
+            self._file_size += file.write(record.encode())
         file.flush()
         os.fdatasync(file.fileno())
         return locations
@@ -254,6 +254,9 @@ class SegmentedLog:
         self.compact(base_index, erase=True)
 
     def close(self) -> None:
+        descriptor, self._synced_position_file = self._synced_position_file, None
+        if descriptor is not None:
+            os.close(descriptor)
         file, self._file = self._file, None
         if file is not None:
             file.close()

@@ -2,7 +2,8 @@
 
 import asyncio
 import logging
-from collections.abc import Callable, Iterator
+from collections.abc import AsyncIterator, Callable, Iterator
+from contextlib import asynccontextmanager
 from pathlib import Path
 
 from tenbridge.clock import read_clock
@@ -37,7 +38,11 @@ class ReplicaStorage:
         # Whoever needs both locks takes the state machine's first.
         self._state_machine_lock = asyncio.Lock()
         self._segments_lock = asyncio.Lock()
-        self._is_transferring = False
+        # A log write holds no lock, so that it needs no task. See `_lock_segments`.
+        self._is_writing = False
+        self._write_end: asyncio.Future[None] | None = None
+        self._written_generation = core.generation
+        self._is_reading = False
         self._is_checkpointing = False
         self._checkpoint_index = core.log.base_index
         self._checkpoint_time = read_clock()
@@ -48,9 +53,10 @@ class ReplicaStorage:
 
     def start_due_work(self, now: float) -> None:
         log = self._core.log
-        if not self._is_transferring and (self._core.has_pending_write or log.missing_index):
-            self._is_transferring = True
-            self._runtime.spawn(self._transfer_entries())
+        self._start_due_write(now)
+        if log.missing_index and not self._is_reading:
+            self._is_reading = True
+            self._runtime.spawn(self._read_missing_entries())
         if (
             log.applied_index > log.base_index
             and not self._is_checkpointing
@@ -62,29 +68,50 @@ class ReplicaStorage:
             self._is_checkpointing = True
             self._runtime.spawn(self._run_checkpoint())
 
-    async def _transfer_entries(self) -> None:
-        """Write everything that has accumulated during the previous write, and read what is missing."""
-        core, run_blocking = self._core, self._runtime.run_blocking
-        async with self._segments_lock:
-            if core.has_pending_write:
-                generation = core.generation
-                await run_blocking(self._segments.write, core.take_write(read_clock()))
-                if generation != self._durable_generation:
-                    self._durable_generation = generation
-                    self.on_new_generation()
-                core.complete_write(read_clock())
-                self._runtime.schedule(core.group)
-            if first_index := core.log.missing_index:
-                entries = await run_blocking(
+    def _start_due_write(self, now: float) -> None:
+        """Write everything that has accumulated during the previous write."""
+        core = self._core
+        if not self._is_writing and core.has_pending_write and not self._segments_lock.locked():
+            self._is_writing, self._written_generation = True, core.generation
+            self._runtime.start_blocking(
+                core.group, self._finish_write, self._segments.write, core.take_write(now)
+            )
+
+    def _finish_write(self) -> None:
+        if self._written_generation != self._durable_generation:
+            self._durable_generation = self._written_generation
+            self.on_new_generation()
+        self._core.complete_write(read_clock())
+        self._is_writing = False
+        if self._write_end is not None and not self._write_end.done():
+            self._write_end.set_result(None)
+
+    @asynccontextmanager
+    async def _lock_segments(self) -> AsyncIterator[None]:
+        """Exclude log writes too. One write may run between two holders, so neither side starves."""
+        try:
+            async with self._segments_lock:
+                if self._is_writing:
+                    self._write_end = asyncio.get_running_loop().create_future()
+                    await self._write_end
+                yield
+        finally:
+            self._runtime.schedule(self._core.group)
+        self._start_due_write(read_clock())
+
+    async def _read_missing_entries(self) -> None:
+        log = self._core.log
+        async with self._lock_segments():
+            if first_index := log.missing_index:
+                entries = await self._runtime.run_blocking(
                     self._segments.read_entries, first_index, self._limits.window_bytes
                 )
-                core.log.add_loaded_entries(first_index, entries)
-        self._is_transferring = False
-        self._runtime.schedule(core.group)
+                log.add_loaded_entries(first_index, entries)
+        self._is_reading = False
 
     async def read_entry(self, index: int) -> Entry | None:
         """Return None unless the entry is on disk."""
-        async with self._segments_lock:
+        async with self._lock_segments():
             entries = await self._runtime.run_blocking(self._segments.read_entries, index, 1)
         return entries[0] if entries else None
 
@@ -100,7 +127,7 @@ class ReplicaStorage:
         previous_index = self._checkpoint_index
         self._checkpoint_index = await self._flush_state_machine()
         self._checkpoint_time = read_clock()
-        async with self._segments_lock:
+        async with self._lock_segments():
             index = min(previous_index, self._core.get_compaction_limit(read_clock()))
             if index > self._core.log.base_index:
                 await self._compact_through(index, erase=False)
@@ -123,7 +150,7 @@ class ReplicaStorage:
         index = await self._flush_state_machine()
         while self._core.get_compaction_limit(read_clock()) < index:
             await asyncio.sleep(_ERASURE_POLL_INTERVAL_S)
-        async with self._segments_lock:
+        async with self._lock_segments():
             await self._compact_through(max(index, self._core.log.base_index), erase=True)
 
     async def _flush_state_machine(self) -> int:
@@ -145,7 +172,7 @@ class ReplicaStorage:
     async def install_snapshot(self, directory: Path, leader_term: int, position: Position) -> None:
         """Replace the state machine and the log, unless the snapshot has become unnecessary."""
         prepared = await self._runtime.run_blocking(self._state_machine.prepare_snapshot, directory)
-        async with self._state_machine_lock, self._segments_lock:
+        async with self._state_machine_lock, self._lock_segments():
             if self._core.can_install_snapshot(leader_term, position):
                 self._state_machine.install_snapshot(directory, prepared)
                 self._core.complete_snapshot(position)

@@ -7,12 +7,24 @@ cost as much as the rest of a log write (journal/exchange-cost.md).
 import asyncio
 import threading
 from collections.abc import Callable
+from functools import partial
 from queue import SimpleQueue
 from typing import Any
 
 from tenbridge.replication.runtime import Result
 
-_Call = tuple[asyncio.Future[Any], Callable[..., object], tuple[object, ...]]
+# Receives the call's result, or None and its exception.
+Completion = Callable[[Any, BaseException | None], None]
+_Call = tuple[asyncio.AbstractEventLoop, Completion, Callable[..., object], tuple[object, ...]]
+
+
+def _settle_future(future: asyncio.Future[Any], result: object, error: BaseException | None) -> None:
+    if future.cancelled():
+        return
+    if error is None:
+        future.set_result(result)
+    else:
+        future.set_exception(error)
 
 
 class ThreadPool:
@@ -27,13 +39,23 @@ class ThreadPool:
 
     def submit_call(self, function: Callable[..., Result], *arguments: object) -> asyncio.Future[Result]:
         future: asyncio.Future[Result] = asyncio.get_running_loop().create_future()
+        self.start_call(future.get_loop(), partial(_settle_future, future), function, *arguments)
+        return future
+
+    def start_call(
+        self,
+        loop: asyncio.AbstractEventLoop,
+        on_completion: Completion,
+        function: Callable[..., object],
+        *arguments: object,
+    ) -> None:
+        """`on_completion` runs in `loop`."""
         if len(self._threads) <= self._open_count < self._max_thread_count:
             thread = threading.Thread(target=self._run_calls, name=self._name, daemon=True)
             thread.start()
             self._threads.append(thread)
         self._open_count += 1
-        self._calls.put((future, function, arguments))
-        return future
+        self._calls.put((loop, on_completion, function, arguments))
 
     def join_threads(self) -> None:
         """Block until all submitted calls have ended. The event loop must run meanwhile."""
@@ -48,16 +70,19 @@ class ThreadPool:
             del call
 
     def _run_call(
-        self, future: asyncio.Future[Any], function: Callable[..., object], arguments: tuple[object, ...]
+        self,
+        loop: asyncio.AbstractEventLoop,
+        on_completion: Completion,
+        function: Callable[..., object],
+        arguments: tuple[object, ...],
     ) -> None:
         try:
             result = function(*arguments)
         except BaseException as error:  # A Rust panic in rocksdict is not an `Exception`.
-            future.get_loop().call_soon_threadsafe(self._finish_call, future, future.set_exception, error)
+            loop.call_soon_threadsafe(self._finish_call, on_completion, None, error)
         else:
-            future.get_loop().call_soon_threadsafe(self._finish_call, future, future.set_result, result)
+            loop.call_soon_threadsafe(self._finish_call, on_completion, result, None)
 
-    def _finish_call(self, future: asyncio.Future[Any], settle: Callable[[Any], None], value: object) -> None:
+    def _finish_call(self, on_completion: Completion, result: object, error: BaseException | None) -> None:
         self._open_count -= 1
-        if not future.cancelled():
-            settle(value)
+        on_completion(result, error)
