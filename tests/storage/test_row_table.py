@@ -22,16 +22,21 @@ def test_ids_lead_to_their_newest_live_row_through_growth():
 
 
 def test_inconsistent_arguments_are_refused():
-    offsets, content = np.array([0, 1, 99], np.uint64), np.frombuffer(b"ab", np.uint8)
+    offsets, content, liveness = np.zeros(4, np.uint64), np.zeros(3, np.uint8), np.full(1, 255, np.uint8)
     slots = np.zeros(2, np.uint64)
     with pytest.raises(ValueError, match="power of two"):
-        row_ids.find_rows(np.zeros(3, np.uint64), offsets, content, [b"a"])
+        row_ids.find_live_rows(np.zeros(3, np.uint64), offsets, content, liveness, [b"a"])
     with pytest.raises(ValueError, match="not bytes"):
-        row_ids.find_rows(slots, offsets, content, ["a"])
+        row_ids.find_live_rows(slots, offsets, content, liveness, ["a"])
     with pytest.raises(ValueError, match="first_row"):
         row_ids.insert_rows(slots, offsets, content, [b"a"], 2**32)
+    for ids, first_row in (([b"long"], 0), ([b"a"], 3)):
+        with pytest.raises(ValueError, match="no capacity"):
+            row_ids.insert_rows(slots, offsets, content, ids, first_row)
     assert row_ids.insert_rows(slots, offsets, content, [b"a", b"b"], 0) == 2
+    assert row_ids.find_live_rows(slots, offsets, content, liveness[:0], [b"a"]) == [None]
+    offsets[2] = 99
     with pytest.raises(ValueError, match="in use"):
-        row_ids.find_rows(slots, offsets, content, [b"b"])
+        row_ids.find_live_rows(slots, offsets, content, liveness, [b"b"])
     with pytest.raises(ValueError, match="in use"):
         row_ids.copy_slots(slots, np.zeros(1, np.uint64))

@@ -6,10 +6,11 @@
 import numpy as np
 from numpy.typing import NDArray
 
-def find_rows(
+def find_live_rows(
     slots: NDArray[np.uint64],
     id_offsets: NDArray[np.uint64],
     id_bytes: NDArray[np.uint8],
+    liveness: NDArray[np.uint8],
     ids: list[bytes],
     /,
 ) -> list[int | None]: ...
@@ -21,7 +22,7 @@ def insert_rows(
     first_row: int,
     /,
 ) -> int:
-    """Map `ids` to consecutive rows, which `id_offsets` must cover. Return the number of new slots."""
+    """Append `ids` to the id arrays, and map them to consecutive rows. Return the number of new slots."""
 
 def copy_slots(source: NDArray[np.uint64], destination: NDArray[np.uint64], /) -> None:
     """`destination` is zeroed, and at least as long as `source`."""

@@ -1,8 +1,8 @@
 """The float16 vectors of one shard under one model, addressed by row.
 
-Two sparse files hold the vectors and one checksum per row. Neither is synced: a row whose checksum
-does not match at open is absent, and the node obtains it again from a peer or the encoder. The
-checksums also stay in memory, and a search verifies each vector that it reads.
+Two sparse files hold the vectors and one checksum per row. No write waits for their sync: a row whose
+checksum does not match at open is absent, and the node obtains it again from its log, a peer or the encoder.
+The checksums also stay in memory, and a search verifies each vector that it reads.
 """
 
 import mmap
@@ -16,7 +16,7 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
-from tenbridge._native import scan
+from tenbridge._native import columns, scan
 from tenbridge.errors import InvalidRequestError
 from tenbridge.files import punch_hole, sync_path
 from tenbridge.index.bitmaps import (
@@ -28,13 +28,12 @@ from tenbridge.index.bitmaps import (
     read_bits,
 )
 from tenbridge.index.mapping import HUGE_PAGE_BYTES, map_file, prefetch_pages, touch_pages
-from tenbridge.storage.rows import RowSnapshot, set_bit_range
+from tenbridge.storage.rows import RowSnapshot
 
 MAX_ROW_COUNT = 1 << 31
 _MIN_CAPACITY = 1 << 10
 _VERIFICATION_ROWS = 1 << 16
 _CHECKSUM_BYTES = 4
-_FLOAT16_EXPONENT_MASK = 0x7C00
 
 
 def get_vector_path(directory: Path, shard: int) -> Path:
@@ -96,43 +95,43 @@ class VectorColumn:
 
     def write_vectors(self, rows: NDArray[np.int64], vectors: NDArray[np.float16]) -> None:
         """Store the vectors of those `rows` that have none yet."""
-        if self._prepare_write(vectors, len(rows), int(rows.min(initial=0)), int(rows.max(initial=0))):
-            is_new = ~get_bits(self._presence, rows)
-            rows, vectors = rows[is_new], np.ascontiguousarray(vectors[is_new])
-            for first_row, run in _split_runs(rows):
-                self._write_run(first_row, vectors[run])
+        self._check_shape(vectors, len(rows))
+        for first_row, run in _split_runs(rows):
+            self.append_vectors(first_row, vectors[run])
 
     def append_vectors(self, first_row: int, vectors: NDArray[np.float16]) -> None:
-        """Like `write_vectors` for consecutive rows, but much cheaper for a few that are all new."""
+        """Like `write_vectors`, for consecutive rows."""
+        self._check_shape(vectors, len(vectors))
         stop = first_row + len(vectors)
-        if read_bits(self._presence, first_row, stop):
-            self.write_vectors(np.arange(first_row, stop), vectors)
-        elif self._prepare_write(vectors, len(vectors), first_row, stop - 1):
-            self._write_run(first_row, vectors)
+        if first_row < 0 or stop > MAX_ROW_COUNT:
+            raise InvalidRequestError(f"rows={first_row}..{stop - 1} is outside 0..{MAX_ROW_COUNT - 1}")
+        self.reserve_rows(stop)
+        try:
+            columns.write_rows(
+                self._vector_file,
+                self._checksum_file,
+                self._row_bytes,
+                self._vectors,
+                self._checksums,
+                self._presence,
+                first_row,
+                vectors if vectors.flags.c_contiguous else vectors.copy(),
+            )
+        except ValueError as error:
+            raise InvalidRequestError(f"vectors for shard={self._shard}: {error}") from None
+        # Allocating a huge page can take milliseconds, so the next one is allocated in the background.
+        next_page = (stop * self._row_bytes - 1) // HUGE_PAGE_BYTES + 1
+        if next_page not in self._prefetched_pages and next_page * HUGE_PAGE_BYTES < self._vectors.nbytes:
+            self._prefetched_pages.add(next_page)
+            content = self._vectors.reshape(-1).view(np.uint8)
+            prefetch_pages(content[next_page * HUGE_PAGE_BYTES :][: mmap.PAGESIZE])
 
-    def _prepare_write(self, vectors: NDArray[np.float16], row_count: int, lowest: int, highest: int) -> bool:
-        """Validate the write and make room for it. Returns whether it has any rows."""
-        if vectors.shape != (row_count, self._dimension) or vectors.dtype != np.float16:
+    def _check_shape(self, vectors: NDArray[np.float16], row_count: int) -> None:
+        if vectors.shape != (row_count, self._dimension) or vectors.dtype.type is not np.float16:
             raise InvalidRequestError(
                 f"vectors has shape={vectors.shape} and dtype={vectors.dtype}; "
                 f"expected shape={(row_count, self._dimension)} and dtype=float16"
             )
-        if row_count == 0:
-            return False
-        if lowest < 0 or highest >= MAX_ROW_COUNT:
-            raise InvalidRequestError(f"rows={lowest}..{highest} is outside 0..{MAX_ROW_COUNT - 1}")
-        if (vectors.view(np.uint16) & _FLOAT16_EXPONENT_MASK).max() == _FLOAT16_EXPONENT_MASK:
-            raise InvalidRequestError(f"vectors for shard={self._shard} has a component that is not finite")
-        self.reserve_rows(highest + 1)
-        return True
-
-    def _write_run(self, first_row: int, vectors: NDArray[np.float16]) -> None:
-        self._allocate_pages(first_row, len(vectors))
-        checksums = compute_checksums(vectors, first_row)
-        _write_fully(self._checksum_file, checksums.tobytes(), first_row * _CHECKSUM_BYTES)
-        _write_fully(self._vector_file, vectors.tobytes(), first_row * self._row_bytes)
-        self._checksums[first_row : first_row + len(vectors)] = checksums
-        set_bit_range(self._presence, first_row, first_row + len(vectors))
 
     def read_vectors(self, rows: NDArray[np.int64]) -> tuple[NDArray[np.int64], NDArray[np.float16]]:
         rows = self._select_present_rows(rows)
@@ -253,19 +252,6 @@ class VectorColumn:
     def _map_rows(self, capacity: int) -> NDArray[np.float16]:
         os.ftruncate(self._vector_file, capacity * self._row_bytes)
         return map_vectors(self._path, self._dimension)
-
-    def _allocate_pages(self, first_row: int, row_count: int) -> None:
-        """Read each page before it is written: a read fault allocates a huge page, and a write does not."""
-        stop = first_row + row_count
-        for row in range(first_row, stop, HUGE_PAGE_BYTES // self._row_bytes):
-            self._vectors.item(row, 0)
-        self._vectors.item(stop - 1, -1)
-        # Allocating a huge page can take milliseconds, so the next one is allocated in the background.
-        next_page = (stop * self._row_bytes - 1) // HUGE_PAGE_BYTES + 1
-        if next_page not in self._prefetched_pages and next_page * HUGE_PAGE_BYTES < self._vectors.nbytes:
-            self._prefetched_pages.add(next_page)
-            content = self._vectors.reshape(-1).view(np.uint8)
-            prefetch_pages(content[next_page * HUGE_PAGE_BYTES :][: mmap.PAGESIZE])
 
     def _verify_rows(self, checksums: NDArray[np.uint32]) -> None:
         for start in range(0, len(checksums), _VERIFICATION_ROWS):

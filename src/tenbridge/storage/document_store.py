@@ -221,7 +221,10 @@ class DocumentStore:
         self.exports: WeakSet[DatabaseExport] = WeakSet()
         self.snapshots = ReadSnapshots(self._database)
         self._batch = WriteBatch(raw_mode=True)
-        format_version = self.read_value("format", int, 1)
+        # Encoded values by name: the committed ones that were read or written, and those of the batch.
+        self._values: dict[str, bytes | None] = {}
+        self._new_values: dict[str, bytes] = {}
+        format_version = _read_value(self._database, "format", int, 1)
         if format_version > FORMAT_VERSION:
             raise ConfigurationError(f"{directory} has format={format_version}, expected {FORMAT_VERSION}")
         if format_version < FORMAT_VERSION:
@@ -255,9 +258,11 @@ class DocumentStore:
     def commit(self, index: int, term: int) -> None:
         if self._dead_rows:
             self._batch.put(_DEAD_ROWS + _pack_number(index), _encode(self._dead_rows))
-        self.write_value("position", (index, term))
+        self._batch.put(POSITION_KEY, _encode((index, term)))
         self._database.write(self._batch)
         self._batch = WriteBatch(raw_mode=True)
+        self._values.update(self._new_values)
+        self._new_values.clear()
         self.applied_index, self.applied_term = index, term
         if self._new_ids or self._dead_rows:
             self._table.append_rows(self._new_ids)
@@ -346,8 +351,10 @@ class DocumentStore:
         The others stay until an erasure, because a repeated load may save an id's superseded text first.
         """
         self._read_pair_keys(len(ids))
-        for document_id, record in dict(zip(ids, records, strict=True)).items():
-            if (row := self._find_row(document_id)) is None or not (pairs := self._read_pairs(document_id)):
+        last_records = dict(zip(ids, records, strict=True))
+        rows = self._table.find_live_rows(list(last_records))
+        for (document_id, record), row in zip(last_records.items(), rows, strict=True):
+            if row is None or not (pairs := self._read_pairs(document_id)):
                 continue
             text_hash, read_text_hash = _hash_text(record), cache(self._read_text_hash)
             for key, pair in pairs.items():
@@ -438,12 +445,15 @@ class DocumentStore:
             self._batch.put(_get_tombstone_key(document_id.encode()), b"")
 
     def find_row(self, document_id: str) -> int | None:
-        return self._find_row(document_id.encode())
+        return self._table.find_live_rows([document_id.encode()])[0]
 
     def find_rows(self, ids: Sequence[str]) -> dict[str, int]:
         """Return the row of each live document among `ids`."""
         rows = self._table.find_live_rows([document_id.encode() for document_id in ids])
         return {document_id: row for document_id, row in zip(ids, rows, strict=True) if row is not None}
+
+    def find_live_rows(self, ids: list[bytes]) -> list[int | None]:
+        return self._table.find_live_rows(ids)
 
     def find_private_ids(self, ids: list[bytes]) -> set[bytes]:
         """Return those of `ids` whose live document is private."""
@@ -519,10 +529,15 @@ class DocumentStore:
         self._batch.delete_range(_RESULT, _RESULT + _pack_number(key_epoch))
 
     def read_value(self, name: str, value_type: type[T], default: T) -> T:
-        return _read_value(self._database, name, value_type, default)
+        """Return the committed value. Thread-safe."""
+        if name not in self._values:
+            self._values.setdefault(name, self._database.get(_VALUE + name.encode()))
+        value = self._values[name]
+        return default if value is None else msgspec.msgpack.decode(value, type=value_type)
 
     def write_value(self, name: str, value: object) -> None:
-        self._batch.put(_VALUE + name.encode(), _encode(value))
+        self._new_values[name] = content = _encode(value)
+        self._batch.put(_VALUE + name.encode(), content)
 
     def read_entry(self, key: bytes) -> bytes | None:
         """Entries belong to other parts of the state machine. Their keys start with a capital letter."""
@@ -568,9 +583,6 @@ class DocumentStore:
             copy = open_database(directory, read_only=True)
             verify_database(copy)
             return _read_position(copy)
-
-    def _find_row(self, document_id: bytes) -> int | None:
-        return self._table.find_live_rows([document_id])[0]
 
     def _read_pair_keys(self, key_count: int) -> None:
         for pair_filter in self._pair_filters.values():

@@ -1,9 +1,8 @@
 """Extends a put or delete to all chunks of its records, whose ids are consecutive and in the same shard."""
 
 import hashlib
-from collections import Counter
-from collections.abc import Iterable, Iterator, Mapping
-from itertools import islice
+import math
+from collections.abc import Iterable, Mapping
 
 import msgspec
 
@@ -29,48 +28,47 @@ class RecordEffects(msgspec.Struct, frozen=True, array_like=True):
 
 def admit_command(
     store: DocumentStore, key_epoch: int, command: PutRecordsCommand | DeleteRecordsCommand
-) -> bool:
-    """Return False if the command is cancelled, or would remove too many chunks for one event-loop turn.
+) -> list[bytes] | None:
+    """Return the ids of the live chunks beyond each record's new end, or beyond a deleted one's first.
 
-    Only the shard knows its records' chunk counts. The refusal is stored, so that a retry is split too.
+    Return None if the command is cancelled, or would remove too many chunks for one event-loop turn. Only
+    the shard knows its records' chunk counts. The refusal is stored, so that a retry is split too.
     """
     if command.cancellation_key is not None and store.read_result(key_epoch, command.cancellation_key):
-        return False
-    record_ids = (get_record_id(each.decode()) for each in command.ids)
-    chunk_counts = (
-        Counter(record_ids) if isinstance(command, PutRecordsCommand) else dict.fromkeys(record_ids, 1)
-    )
+        return None
+    chunk_counts = _count_chunks(command.ids)
+    if isinstance(command, DeleteRecordsCommand):
+        chunk_counts = dict.fromkeys(chunk_counts, 1)
+    surplus_ids = _list_chunk_ids(store, chunk_counts, MAX_RECORD_CHUNKS)
     # One record has fewer further chunks than this limit, so splitting ends.
-    if not any(islice(_scan_chunk_ids(store, chunk_counts), MAX_RECORD_CHUNKS, None)):
-        return True
+    if len(surplus_ids) <= MAX_RECORD_CHUNKS:
+        return surplus_ids
     store.write_result(key_epoch, command.key, None)
     store.write_result(key_epoch, _derive_effects_key(command.key), RecordEffects(needs_split=True))
-    return False
+    return None
 
 
-def prepare_put(store: DocumentStore, key_epoch: int, command: PutRecordsCommand) -> list[bytes]:
-    """Store the put's effects, and return the ids of the live chunks beyond each record's new end."""
-    ids = [each.decode() for each in command.ids]
-    chunk_counts = Counter(map(get_record_id, ids))
-    surplus_ids = list(_scan_chunk_ids(store, chunk_counts))
-    linked_ids = link_replaced_records(store, list(chunk_counts), is_deletion=False)
-    add_record_rows(store, len(ids))
-    _write_effects(store, key_epoch, command.key, _find_indexes(ids, linked_ids), bool(surplus_ids))
-    return surplus_ids
+def prepare_put(
+    store: DocumentStore, key_epoch: int, command: PutRecordsCommand, removes_chunks: bool
+) -> None:
+    """Store the put's effects."""
+    linked_ids = link_replaced_records(store, list(_count_chunks(command.ids)), is_deletion=False)
+    add_record_rows(store, len(command.ids))
+    _write_effects(store, key_epoch, command, linked_ids, removes_chunks)
 
 
 def prepare_deletion(store: DocumentStore, key_epoch: int, command: DeleteRecordsCommand) -> list[bytes]:
     """Store the deletion's effects, and return the ids to delete."""
     ids = [each.decode() for each in command.ids]
     linked_ids = link_replaced_records(store, list(dict.fromkeys(ids)), is_deletion=True)
-    _write_effects(store, key_epoch, command.key, _find_indexes(ids, linked_ids), False)
+    _write_effects(store, key_epoch, command, linked_ids, False)
     return list_whole_records(store, command.ids)
 
 
 def list_whole_records(store: DocumentStore, document_ids: Iterable[bytes]) -> list[bytes]:
     """Return the ids of the records that `document_ids` belong to, and of all their live chunks."""
-    chunk_counts = dict.fromkeys((get_record_id(each.decode()) for each in document_ids), 1)
-    return [*map(str.encode, chunk_counts), *_scan_chunk_ids(store, chunk_counts)]
+    chunk_counts = dict.fromkeys(_count_chunks(document_ids), 1)
+    return [*map(str.encode, chunk_counts), *_list_chunk_ids(store, chunk_counts)]
 
 
 def read_effects(store: DocumentStore, key_epoch: int, key: bytes) -> RecordEffects:
@@ -79,38 +77,55 @@ def read_effects(store: DocumentStore, key_epoch: int, key: bytes) -> RecordEffe
 
 
 def _write_effects(
-    store: DocumentStore, key_epoch: int, key: bytes, linked_indexes: list[int], has_removed_chunks: bool
+    store: DocumentStore,
+    key_epoch: int,
+    command: PutRecordsCommand | DeleteRecordsCommand,
+    linked_ids: list[str],
+    has_removed_chunks: bool,
 ) -> None:
-    if linked_indexes or has_removed_chunks:
-        store.write_result(
-            key_epoch, _derive_effects_key(key), RecordEffects(linked_indexes, has_removed_chunks)
-        )
+    if linked_ids or has_removed_chunks:
+        indexes = {each: index for index, each in enumerate(command.ids)}
+        effects = RecordEffects([indexes[each.encode()] for each in linked_ids], has_removed_chunks)
+        store.write_result(key_epoch, _derive_effects_key(command.key), effects)
 
 
 def _derive_effects_key(key: bytes) -> bytes:
     return hashlib.blake2b(key, digest_size=16, person=b"effects").digest()
 
 
-def _find_indexes(ids: list[str], selected_ids: list[str]) -> list[int]:
-    indexes = {each: index for index, each in enumerate(ids)} if selected_ids else {}
-    return [indexes[each] for each in selected_ids]
+def _count_chunks(document_ids: Iterable[bytes]) -> dict[str, int]:
+    """Return the number of `document_ids` of each record, in order."""
+    chunk_counts: dict[str, int] = {}
+    for document_id in document_ids:
+        record_id = get_record_id(document_id.decode())
+        chunk_counts[record_id] = chunk_counts.get(record_id, 0) + 1
+    return chunk_counts
 
 
-def _scan_chunk_ids(store: DocumentStore, start_indexes: Mapping[str, int]) -> Iterator[bytes]:
-    """Yield the live chunks of each record from its start index on. Most records end at the first probe."""
+def _list_chunk_ids(
+    store: DocumentStore, start_indexes: Mapping[str, int], max_count: float = math.inf
+) -> list[bytes]:
+    """Return the live chunks of each record from its start index on, stopping early beyond `max_count`.
+
+    Most records end at the first probe.
+    """
+    chunk_ids: list[bytes] = []
     probe_count = 1
-    while start_indexes:
-        live_rows = store.find_rows(
-            [
-                get_record_chunk_id(record_id, index)
-                for record_id, start in start_indexes.items()
-                for index in range(start, start + probe_count)
-            ]
-        )
-        yield from map(str.encode, live_rows)
+    while start_indexes and len(chunk_ids) <= max_count:
+        probed_ids = [
+            get_record_chunk_id(record_id, index).encode()
+            for record_id, start in start_indexes.items()
+            for index in range(start, start + probe_count)
+        ]
+        rows = store.find_live_rows(probed_ids)
+        if rows.count(None) == len(rows):
+            break
+        live_ids = [each for each, row in zip(probed_ids, rows, strict=True) if row is not None]
+        chunk_ids += live_ids
         start_indexes = {
             record_id: start_indexes[record_id] + probe_count
-            for record_id, live_count in Counter(map(get_record_id, live_rows)).items()
+            for record_id, live_count in _count_chunks(live_ids).items()
             if live_count == probe_count
         }
         probe_count *= 2
+    return chunk_ids

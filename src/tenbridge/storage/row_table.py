@@ -2,7 +2,6 @@
 
 from collections.abc import Iterator, Sequence
 from dataclasses import replace
-from itertools import accumulate
 from typing import TypeVar
 
 import numpy as np
@@ -15,6 +14,8 @@ ScalarT = TypeVar("ScalarT", bound=np.generic)
 
 MAX_SLOT_LOAD = 0.75
 ROWS_PER_STEP = 1_024
+# A removal copies this much beyond the used part of a bitmap, for the rows of later puts.
+SPARE_BITMAP_BYTES = 4_096
 
 
 def _reserve_capacity(array: NDArray[ScalarT], size: int) -> NDArray[ScalarT]:
@@ -25,9 +26,9 @@ def _reserve_capacity(array: NDArray[ScalarT], size: int) -> NDArray[ScalarT]:
     return larger
 
 
-def _copy_bitmap(bitmap: NDArray[np.uint8]) -> NDArray[np.uint8]:
+def _copy_bitmap(bitmap: NDArray[np.uint8], row_count: int) -> NDArray[np.uint8]:
     """NumPy's own copy releases the GIL, and waiting for it again takes longer than the copy."""
-    return np.frombuffer(bytearray(bitmap.data), np.uint8)
+    return np.frombuffer(bytearray(bitmap.data[: (row_count >> 3) + SPARE_BITMAP_BYTES]), np.uint8)
 
 
 def _clear_bits(bitmap: NDArray[np.uint8], rows: Sequence[int]) -> int:
@@ -60,17 +61,12 @@ class RowTable:
         self._released_id_count = 0
 
     def find_live_rows(self, ids: list[bytes]) -> list[int | None]:
-        rows = row_ids.find_rows(self._slots, self._id_offsets, self._id_bytes, ids)
-        liveness = self._liveness.data
-        return [row if row is not None and liveness[row >> 3] >> (row & 7) & 1 else None for row in rows]
+        return row_ids.find_live_rows(self._slots, self._id_offsets, self._id_bytes, self._liveness, ids)
 
     def append_rows(self, ids: list[bytes]) -> None:
         start, stop = self.row_count, self.row_count + len(ids)
-        offsets = list(accumulate(map(len, ids), initial=int(self._id_offsets[start])))
         self._id_offsets = _reserve_capacity(self._id_offsets, stop + 1)
-        self._id_offsets[start : stop + 1] = offsets
-        self._id_bytes = _reserve_capacity(self._id_bytes, offsets[-1])
-        self._id_bytes.data[offsets[0] : offsets[-1]] = b"".join(ids)
+        self._id_bytes = _reserve_capacity(self._id_bytes, self._id_offsets.item(start) + sum(map(len, ids)))
         self._reserve_slots(self._used_slot_count + len(ids))
         self._used_slot_count += row_ids.insert_rows(
             self._slots, self._id_offsets, self._id_bytes, ids, start
@@ -98,10 +94,10 @@ class RowTable:
         """`rows` must be live and distinct."""
         if not rows:
             return
-        self._liveness = _copy_bitmap(self._liveness)
+        self._liveness = _copy_bitmap(self._liveness, self.row_count)
         self._live_count -= _clear_bits(self._liveness, rows)
         if self._shared is not None:
-            self._shared = _copy_bitmap(self._shared)
+            self._shared = _copy_bitmap(self._shared, self.row_count)
             self._shared_count -= _clear_bits(self._shared, rows)
             if self._shared_count == self._live_count:
                 self._shared = None

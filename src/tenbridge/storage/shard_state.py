@@ -82,6 +82,7 @@ _MANIFEST = b"M"  # version -> signed manifest
 _RESTORED_RESULT = "restored"
 
 KeyedCommand = PutCommand | DeleteCommand | DeleteRowsCommand | AddPairsCommand
+_RecordsCommand = PutRecordsCommand | DeleteRecordsCommand
 
 
 def create_expired_key_error() -> ConflictError:
@@ -145,9 +146,30 @@ class ShardState:
             self._open_store()
 
     def apply_entry(self, index: int, term: int, payload: bytes) -> object:
+        command = decode_command(payload) if payload else None
+        if (
+            term == self.applied_term
+            and isinstance(command, KeyedCommand)
+            and not self.recovery.state.is_restoring
+        ):
+            return self._apply_write(index, command)
+        return self._apply_command(index, term, command)
+
+    def _apply_write(self, index: int, command: KeyedCommand) -> object:
+        """The usual entry, which changes neither the generation nor the control state."""
+        try:
+            result = self._apply_once(command)
+            self.store.commit(index, self.applied_term)
+        except BaseException:
+            with translate_errors(self._database_path):
+                raise
+        self.applied_index = index
+        self.on_change()
+        return result
+
+    def _apply_command(self, index: int, term: int, command: Command | None) -> object:
         result: object = None
         loss_status = self._get_loss_status()
-        command = decode_command(payload) if payload else None
         is_control_change = self.applied_index > 0 and get_generation(term) > get_generation(
             self.applied_term
         )
@@ -283,9 +305,10 @@ class ShardState:
                 return create_expired_key_error()
             return earlier[0]
         result: int | list[int] | bytes | None = None
-        if isinstance(command, PutRecordsCommand | DeleteRecordsCommand) and not admit_command(
-            self.store, self.control.key_epoch, command
-        ):
+        surplus_ids: list[bytes] | None = []
+        if isinstance(command, _RecordsCommand):
+            surplus_ids = admit_command(self.store, self.control.key_epoch, command)
+        if surplus_ids is None:
             return None
         if isinstance(command, PutKeepingFlagsCommand):
             for document_id, expected in command.if_exists.items():
@@ -303,9 +326,12 @@ class ShardState:
                 return VersionNotReadyError("the active version changed while the documents were embedded")
             compares_records = not isinstance(command, PutKeepingFlagsCommand)
             features = None
-            self.hidden_records.add_ids(command.ids[index] for index in command.private_indexes)
+            if command.private_indexes:
+                self.hidden_records.add_ids(command.ids[index] for index in command.private_indexes)
             if isinstance(command, PutRecordsCommand):
-                self._delete_documents(prepare_put(self.store, self.control.key_epoch, command))
+                prepare_put(self.store, self.control.key_epoch, command, bool(surplus_ids))
+            if surplus_ids:
+                self._delete_documents(surplus_ids)
             if isinstance(command, PutKeepingFlagsCommand):
                 if command.removes_pairs:
                     self.store.update_pairs(command.ids, command.records)

@@ -60,19 +60,38 @@ static void release_table(Table *table) {
     PyBuffer_Release(&table->bytes);
 }
 
-static PyObject *find_rows(PyObject *Py_UNUSED(module), PyObject *arguments) {
+static bool is_live(const Py_buffer *liveness, size_t row) {
+    return row >> 3 < (size_t)liveness->len && ((const uint8_t *)liveness->buf)[row >> 3] >> (row & 7) & 1;
+}
+
+/* Stores `id` after the ids of the earlier rows. */
+static bool append_id(const Table *table, size_t row, PyObject *id) {
+    uint64_t *offsets = table->offsets.buf;
+    size_t size = PyBytes_GET_SIZE(id), capacity = table->bytes.len;
+    if (!REQUIRE(row + 1 < count_words(&table->offsets) && size <= capacity && offsets[row] <= capacity - size,
+                 "the id arrays have no capacity for row=%zu", row))
+        return false;
+    memcpy((char *)table->bytes.buf + offsets[row], PyBytes_AS_STRING(id), size);
+    offsets[row + 1] = offsets[row] + size;
+    return true;
+}
+
+static PyObject *find_live_rows(PyObject *Py_UNUSED(module), PyObject *arguments) {
     Table table;
+    Py_buffer liveness;
     PyObject *ids;
-    if (!PyArg_ParseTuple(arguments, "y*y*y*O!", &table.slots, &table.offsets, &table.bytes, &PyList_Type, &ids))
+    if (!PyArg_ParseTuple(arguments, "y*y*y*y*O!", &table.slots, &table.offsets, &table.bytes, &liveness, &PyList_Type, &ids))
         return NULL;
     PyObject *rows = check_slots(&table.slots) && check_ids(&table, ids) ? PyList_New(PyList_GET_SIZE(ids)) : NULL;
     for (Py_ssize_t i = 0; rows && i < PyList_GET_SIZE(rows); i++) {
         const uint64_t *slot = find_slot(&table, PyList_GET_ITEM(ids, i));
-        PyObject *row = !slot ? NULL : *slot ? PyLong_FromUnsignedLong((uint32_t)(*slot - 1)) : Py_NewRef(Py_None);
+        bool is_found = slot && *slot && is_live(&liveness, (uint32_t)(*slot - 1));
+        PyObject *row = !slot ? NULL : is_found ? PyLong_FromUnsignedLong((uint32_t)(*slot - 1)) : Py_NewRef(Py_None);
         if (row) PyList_SET_ITEM(rows, i, row);
         else Py_CLEAR(rows);
     }
     release_table(&table);
+    PyBuffer_Release(&liveness);
     return rows;
 }
 
@@ -80,7 +99,7 @@ static PyObject *insert_rows(PyObject *Py_UNUSED(module), PyObject *arguments) {
     Table table;
     PyObject *ids;
     Py_ssize_t first_row, new_count = 0;
-    if (!PyArg_ParseTuple(arguments, "w*y*y*O!n", &table.slots, &table.offsets, &table.bytes, &PyList_Type, &ids,
+    if (!PyArg_ParseTuple(arguments, "w*w*w*O!n", &table.slots, &table.offsets, &table.bytes, &PyList_Type, &ids,
                           &first_row))
         return NULL;
     Py_ssize_t count = PyList_GET_SIZE(ids);
@@ -88,7 +107,7 @@ static PyObject *insert_rows(PyObject *Py_UNUSED(module), PyObject *arguments) {
                     REQUIRE(0 <= first_row && first_row <= UINT32_MAX - count, "first_row=%zd is out of range", first_row);
     for (Py_ssize_t i = 0; is_valid && i < count; i++) {
         PyObject *id = PyList_GET_ITEM(ids, i);
-        uint64_t *slot = find_slot(&table, id);
+        uint64_t *slot = append_id(&table, first_row + i, id) ? find_slot(&table, id) : NULL;
         if (!(is_valid = slot != NULL)) break;
         new_count += !*slot;
         *slot = (uint64_t)PyObject_Hash(id) << 32 | (first_row + i + 1);
@@ -116,7 +135,7 @@ static PyObject *copy_slots(PyObject *Py_UNUSED(module), PyObject *arguments) {
 }
 
 static PyMethodDef methods[] = {
-    {"find_rows", find_rows, METH_VARARGS, NULL},
+    {"find_live_rows", find_live_rows, METH_VARARGS, NULL},
     {"insert_rows", insert_rows, METH_VARARGS, NULL},
     {"copy_slots", copy_slots, METH_VARARGS, NULL},
     {NULL, NULL, 0, NULL},
