@@ -91,15 +91,13 @@ def write_incrementally(file: BinaryIO, content: bytes | bytearray | memoryview)
                 os.fdatasync(file.fileno())
 
 
-def write_atomically(
-    path: Path, content: bytes | bytearray | list[bytes | memoryview], mode: int = 0o600
-) -> None:
-    """Replace `path` so that a crash leaves either the old or the new content. A list is concatenated."""
+@contextmanager
+def open_atomically(path: Path, mode: int = 0o600) -> Iterator[BinaryIO]:
+    """Replace `path` after the block, so that a crash leaves either the old or the new content."""
     temporary_path = path.with_name(f"{path.name}.{secrets.token_hex(4)}.tmp")
     try:
         with open(os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode), "wb") as file:
-            for part in content if isinstance(content, list) else [memoryview(content)]:
-                write_incrementally(file, part)
+            yield file
             with _track_write():
                 file.flush()
                 os.fsync(file.fileno())
@@ -107,3 +105,12 @@ def write_atomically(
     finally:
         temporary_path.unlink(missing_ok=True)
     sync_path(path.parent)
+
+
+def write_atomically(
+    path: Path, content: bytes | bytearray | list[bytes | memoryview], mode: int = 0o600
+) -> None:
+    """Like `open_atomically`. A list is concatenated."""
+    with open_atomically(path, mode) as file:
+        for part in content if isinstance(content, list) else [memoryview(content)]:
+            write_incrementally(file, part)

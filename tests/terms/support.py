@@ -1,6 +1,7 @@
 """A real document store with its term index."""
 
 import msgspec
+import numpy as np
 
 from tenbridge._native import terms as native
 from tenbridge.encoder.folding import get_folding_table
@@ -16,7 +17,8 @@ def has_keys(text, key_sets):
     """Return whether `text` is indexed under a word key of each set."""
     record = msgspec.msgpack.encode(Document("id", text))
     segments = (memoryview(native.build_segment(0, 1, (0,), (record,), get_folding_table(), False)),)
-    return all(native.count_posting_bytes(segments, encode_word_ranges(keys)) for keys in key_sets)
+    mask = np.ones(1, np.uint8)
+    return all(native.select_rows(segments, encode_word_ranges(keys), mask, 1) for keys in key_sets)
 
 
 def matches_query(query, text):

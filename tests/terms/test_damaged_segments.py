@@ -1,6 +1,7 @@
 """A term segment whose file changes while it is mapped gives the right result or an error."""
 
 import random
+from array import array
 from contextlib import suppress
 
 import numpy as np
@@ -44,8 +45,9 @@ def test_no_damaged_block_changes_a_result(shard, tmp_path, create_damage):
             LexicalModel(8).parse_query(f"{word} {other_word}"),
         )
         lexical = LexicalSearch((view.get_scored_postings(),), (terms.content,), (10,))
+        phrase = array("Q", hash_term(f"{word} {WORDS[0]}")).tobytes()
         reads += [
-            (native.count_posting_bytes, view.get_segments(), ranges),
+            (native.select_phrase_rows, view.get_segments(), phrase, shard.rows.liveness, ROW_COUNT),
             (native.select_rows, view.get_segments(), ranges, shard.rows.liveness, ROW_COUNT),
             (native.probe_ranges, view.get_segments(), ranges, last_rows, ROW_COUNT),
             (scan.search, vectors[0].data, (10,), lexical),

@@ -188,7 +188,7 @@ def test_hybrid_search_builds_no_keys_of_pending_rows(tmp_path):
     shard.put_text(" ".join(map(str, range(1_000, 1_300))))
     view = shard.terms.get_view()
     (postings,), (segment,) = view.get_scored_postings(), view.get_segments()
-    assert bytes(segment).endswith(postings) and len(postings.obj) < len(postings) + 64 < len(segment) / 2
+    assert bytes(postings) in bytes(segment) and len(postings.obj) < len(postings) + 128 < 0.8 * len(segment)
 
 
 def test_purge_removes_every_scored_term_of_a_deleted_document(tmp_path):

@@ -126,8 +126,15 @@ def test_case_id_of_a_caseless_row_has_no_keys(shard, private):
 
 
 def count_keys(shard):
-    """Read `key_count` from the segments' headers."""
-    return sum(struct.unpack_from("=4I", each)[3] for each in shard.terms.get_view().get_segments())
+    """Walk the entries of `terms_source/key_table.h`."""
+    count = 0
+    for content in shard.terms.get_view().get_segments():
+        offset, (size,) = 0, struct.unpack_from("=Q", content, len(content) - 32)
+        while offset < size:
+            tag = content[offset]
+            assert tag >> 5, "the key has a long list"
+            offset, count = offset + 2 + (tag & 7) + (tag & 16) // 2 + (tag >> 5), count + 1
+    return count
 
 
 def test_uuid_is_found_as_a_whole_under_few_keys(shard):

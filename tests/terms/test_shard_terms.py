@@ -2,6 +2,7 @@
 
 import random
 import struct
+from array import array
 
 import msgspec
 import numpy as np
@@ -11,7 +12,7 @@ from tenbridge._native import terms as native
 from tenbridge.encoder.folding import get_folding_table
 from tenbridge.protocol.documents import Document
 from tenbridge.terms import segment, shard_terms
-from tenbridge.terms.conditions import encode_word_ranges, select_rows
+from tenbridge.terms.conditions import encode_field_ranges, encode_word_ranges, select_rows
 from tenbridge.terms.text import hash_term
 from tests.terms.support import TermShard
 
@@ -127,9 +128,10 @@ def test_writes_wait_for_a_backlog_of_costly_rows(shard, monkeypatch, word_forma
 
 def test_damaged_input_never_selects_a_row_outside_the_mask(shard):
     generator = random.Random(3)
-    shard.put_documents([Document(str(index), f"alpha {index}") for index in range(300)])
+    shard.put_documents([Document(str(index), f"alpha {index}", b'{"n":%d}' % index) for index in range(300)])
     content = bytes(shard.terms.get_view().get_segments()[0])
-    mask, every_word = np.full(20, 255, np.uint8), struct.pack("=QQQ", 0, 0, 2**64 - 1)
+    mask, phrase = np.full(20, 255, np.uint8), array("Q", hash_term("alpha 7")).tobytes()
+    ranges = encode_word_ranges([*hash_term("alpha"), *hash_term("7")]) + encode_field_ranges("n")
     for _ in range(2000):
         damaged = bytearray(content[: generator.choice([len(content), generator.randrange(len(content))])])
         for _ in range(20 if damaged else 0):
@@ -137,10 +139,16 @@ def test_damaged_input_never_selects_a_row_outside_the_mask(shard):
         metadata = bytes(generator.choices(b'{}[]":,\\-1e2024T', k=generator.randrange(30)))
         native.encode_value_ranges(metadata, get_folding_table())
         try:
-            bitmap, count = native.select_rows((memoryview(bytes(damaged)),), every_word, mask, 150)
+            segments = (memoryview(bytes(damaged)),)
+            results = [
+                native.select_rows(segments, ranges, mask, 150),
+                native.select_phrase_rows(segments, phrase, mask, 150),
+            ]
         except ValueError:
             continue
-        assert int.from_bytes(bitmap, "little") >> 150 == 0 and count <= 150
+        for bitmap, count in filter(None, results):
+            assert int.from_bytes(bitmap, "little") >> 150 == 0 and count <= 150
+        native.merge_segments(segments, np.full(38, 255, np.uint8), 300, len)
 
 
 @pytest.mark.parametrize("length", [0, 20, 200, 2_000, 70_000])

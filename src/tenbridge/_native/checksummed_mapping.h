@@ -14,7 +14,8 @@ static inline bool get_block_checksums(PyObject *view, BlockChecksums *blocks) {
     Py_buffer content;
     if (PyObject_GetBuffer(owner, &content, PyBUF_SIMPLE) < 0) return false;
     /* The view keeps its owner mapped, and the owner keeps the checksums. */
-    PyObject *checksums = PyObject_GetAttrString(owner, "block_checksums");
+    static PyObject *name;
+    PyObject *checksums = name || (name = PyUnicode_InternFromString("block_checksums")) ? PyObject_GetAttr(owner, name) : NULL;
     if (checksums && PyBytes_Check(checksums) &&
         (size_t)PyBytes_GET_SIZE(checksums) == count_blocks(content.len) * sizeof(uint32_t))
         *blocks = (BlockChecksums){content.buf, content.len, (const uint32_t *)PyBytes_AS_STRING(checksums)};

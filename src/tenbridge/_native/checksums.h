@@ -71,13 +71,12 @@ static inline uint32_t compute_block_crc32c(const char *bytes, size_t block) {
 #endif
 
 /* The result depends on the CPU, so it is never stored. Without a CRC32C instruction, `compute_checksum` is faster. */
-static inline uint32_t compute_block_checksum(const char *content, size_t size, size_t block) {
-    size_t offset = block * CHECKSUM_BLOCK_BYTES;
-    if (__builtin_expect(size - offset < CHECKSUM_BLOCK_BYTES, false)) return compute_checksum(content + offset, size - offset, block);
+static inline uint32_t compute_block_checksum(const char *bytes, size_t remaining_size, size_t block) {
+    if (__builtin_expect(remaining_size < CHECKSUM_BLOCK_BYTES, false)) return compute_checksum(bytes, remaining_size, block);
 #ifdef __x86_64__
-    if (__builtin_expect(__builtin_cpu_supports("sse4.2"), true)) return compute_block_crc32c(content + offset, block);
+    if (__builtin_expect(__builtin_cpu_supports("sse4.2"), true)) return compute_block_crc32c(bytes, block);
 #endif
-    return compute_checksum(content + offset, CHECKSUM_BLOCK_BYTES, block);
+    return compute_checksum(bytes, CHECKSUM_BLOCK_BYTES, block);
 }
 
 /* Prefetches `address`, and all that `verify_blocks` reads for it. */
@@ -95,7 +94,9 @@ static inline bool verify_blocks(const BlockChecksums *blocks, const void *start
     if (!blocks->checksums) return true;
     size_t stop_block = count_blocks((const char *)stop - blocks->content);
     bool is_intact = true;
-    for (size_t block = ((const char *)start - blocks->content) / CHECKSUM_BLOCK_BYTES; block < stop_block; block++)
-        is_intact &= compute_block_checksum(blocks->content, blocks->size, block) == blocks->checksums[block];
+    for (size_t block = ((const char *)start - blocks->content) / CHECKSUM_BLOCK_BYTES; block < stop_block; block++) {
+        size_t offset = block * CHECKSUM_BLOCK_BYTES;
+        is_intact &= compute_block_checksum(blocks->content + offset, blocks->size - offset, block) == blocks->checksums[block];
+    }
     return is_intact;
 }

@@ -87,7 +87,7 @@ def write_postings(
 def compute_checksums(vectors: NDArray[np.float16], row_size: int, rows: NDArray[np.int64] | int, /) -> bytes:
     """Return one non-zero uint32 per `row_size` bytes. An int for `rows` is the first of consecutive rows."""
 
-def compute_block_checksums(content: memoryview, /) -> bytes:
+def compute_block_checksums(content: memoryview, first_block: int, /) -> bytes:
     """Return one uint32 per block (`checksums.h`)."""
 
 def add_guard(mapping: mmap.mmap, /) -> int:

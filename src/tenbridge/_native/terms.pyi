@@ -1,9 +1,13 @@
-"""Posting segments, in the format of `terms_source/postings.h`. Inconsistent sizes raise ValueError.
+"""Posting segments, in the format of `terms_source/segments.h`. Inconsistent sizes raise ValueError.
 
-`ranges` holds inclusive key ranges as native uint64: (field, low value, high value).
+`ranges` holds inclusive key ranges as native uint64: (field, low value, high value). A range of words
+is the one word `low`.
 `visible_fields` holds the uint64 hashes of the metadata fields whose identifiers count, or is None for all.
 `table` is the `FoldingTable` of `encoder/folding.py`. `terms_source/queries.h` describes terms.
 """
+
+import mmap
+from collections.abc import Callable
 
 import numpy as np
 from numpy.typing import NDArray
@@ -24,14 +28,19 @@ def build_segment(
     """
 
 def merge_segments(
-    segments: tuple[memoryview, ...], liveness: NDArray[np.uint8], live_count: int, /
-) -> bytes:
-    """Join consecutive segments and drop their dead rows, at a low CPU priority."""
+    segments: tuple[memoryview, ...],
+    liveness: NDArray[np.uint8],
+    live_count: int,
+    write_chunk: Callable[[bytes], object],
+    /,
+) -> None:
+    """Join consecutive segments and drop their dead rows, at a low CPU priority.
 
-def count_posting_bytes(
-    segments: tuple[memoryview, ...], ranges: bytes, visible_fields: bytes | None = None, /
-) -> int:
-    """Return the size of the postings in `ranges`, at least one byte per row. Counting stops at 100,000."""
+    The calling thread runs `write_chunk`. Every chunk but the last has whole checksum blocks.
+    """
+
+def read_resident_part(mapping: mmap.mmap, descriptor: int, offset: int, /) -> None:
+    """Replace the pages from `offset` on by a private copy of the file's content."""
 
 def select_rows(
     segments: tuple[memoryview, ...],
@@ -40,8 +49,13 @@ def select_rows(
     row_count: int,
     visible_fields: bytes | None = None,
     /,
-) -> tuple[bytes, int]:
+) -> tuple[bytes, int] | None:
     """Return the bitmap and the number of the rows that are set in `mask` and have a key in `ranges`."""
+
+def select_phrase_rows(
+    segments: tuple[memoryview, ...], term: bytes, mask: NDArray[np.uint8], row_count: int, /
+) -> tuple[bytes, int] | None:
+    """Like `select_rows`, for the rows whose text contains `term`, and a few others."""
 
 def probe_ranges(
     segments: tuple[memoryview, ...], ranges: bytes, mask: NDArray[np.uint8], row_count: int, /

@@ -25,9 +25,9 @@ _RELEASE_PAUSE_S = 0.001
 _MIN_TOUCH_COUNT = 512
 
 
-def guard_mapping(mapping: mmap.mmap) -> None:
-    """Make a failed read give zeros instead of SIGBUS. Every reader of `mapping` must verify checksums."""
-    weakref.finalize(mapping, scan.remove_guard, scan.add_guard(mapping))
+def guard_mapping(mapping: mmap.mmap, size: int | None = None) -> None:
+    """Make a failed read of the first `size` bytes give zeros, not SIGBUS. Readers must verify checksums."""
+    weakref.finalize(mapping, scan.remove_guard, scan.add_guard(memoryview(mapping)[:size]))
 
 
 def map_file(path: Path) -> NDArray[np.uint8]:
@@ -56,6 +56,11 @@ def _create_array(mapping: mmap.mmap) -> NDArray[np.uint8]:
     with contextlib.suppress(AttributeError, OSError):
         mapping.madvise(mmap.MADV_HUGEPAGE)
         mapping.madvise(mmap.MADV_RANDOM)
+    return wrap_mapping(mapping)
+
+
+def wrap_mapping(mapping: mmap.mmap) -> NDArray[np.uint8]:
+    """After the array's last reference, a background thread releases the pages and unmaps them."""
     content = np.frombuffer(mapping, np.uint8)
     # At exit the array may still be in use, and releasing the pages of a copy zeroes them.
     release = partial(_release_pages, mapping)

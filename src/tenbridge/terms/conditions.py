@@ -149,14 +149,9 @@ def select_rows(
 
     Identifiers count only in `released_fields`, or in every field if that is None.
     """
-    segments = view.get_segments()
     visible_fields = None if released_fields is None else _hash_field_names(released_fields)
-    if not native.count_posting_bytes(segments, ranges, visible_fields):
-        return None
-    bitmap, count = native.select_rows(segments, ranges, rows.liveness, rows.row_count, visible_fields)
-    if not count:
-        return None
-    return RowSnapshot(rows.row_count, count, np.frombuffer(bitmap, np.uint8), rows.id_offsets, rows.id_bytes)
+    selection = native.select_rows(view.get_segments(), ranges, rows.liveness, rows.row_count, visible_fields)
+    return selection and _create_snapshot(rows, *selection)
 
 
 def encode_case_ranges(case_ids: Iterable[str]) -> bytes:
@@ -198,6 +193,10 @@ def encode_padded_case_ranges(case_ids: Sequence[str]) -> bytes:
     keys = (_list_keys(CASE_FIELD, padded)[0] for each in stripped_ids for padded in (f" {each}", f"{each} "))
     ranges = {(field, value & ~_SPELLING_MASK, value | _SPELLING_MASK) for field, value, _ in keys}
     return encode_case_ranges({*case_ids, *stripped_ids}) + _pack_ranges(ranges)
+
+
+def _create_snapshot(rows: RowSnapshot, bitmap: bytes, count: int) -> RowSnapshot:
+    return RowSnapshot(rows.row_count, count, np.frombuffer(bitmap, np.uint8), rows.id_offsets, rows.id_bytes)
 
 
 def _pack_ranges(ranges: Iterable[_KeyRange]) -> bytes:

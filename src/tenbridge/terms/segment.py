@@ -1,5 +1,6 @@
 """The two kinds of part of a shard's term index: built segments, and rows that await a build."""
 
+import contextlib
 import mmap
 import os
 import struct
@@ -7,38 +8,44 @@ import threading
 import zlib
 from collections.abc import Callable, Sequence
 from pathlib import Path
-from typing import NoReturn
+from typing import Any, NoReturn
+
+import numpy as np
 
 from tenbridge._native import scan
 from tenbridge._native import terms as native
 from tenbridge.encoder.folding import get_folding_table
 from tenbridge.errors import CorruptionError, UnavailableError
-from tenbridge.files import write_atomically
+from tenbridge.files import open_atomically, write_incrementally
 from tenbridge.index.bitmaps import count_set_bits
-from tenbridge.index.mapping import guard_mapping
+from tenbridge.index.mapping import guard_mapping, touch_pages, wrap_mapping
 from tenbridge.storage.rows import RowSnapshot
 
 # The number is the format version. Files of another version are deleted and built again.
-FILE_SUFFIX = ".terms5"
+FILE_SUFFIX = ".terms6"
 # Larger builds cost more per row (journal/term-index.md).
 MAX_BUILD_BYTES = 2 * 1024 * 1024
-# Half the limit of `_native/scored_terms.h`. Only a segment of mostly dead rows reaches it.
+# Half the limit of `_native/scored_terms.h`.
 MAX_SEGMENT_ROWS = 1 << 23
 
-_HEADER = struct.Struct("=III4xQ")
+# `SegmentFooter` of `terms_source/segments.h`, without the sizes of the key table and the word sequences.
+_FOOTER = struct.Struct("=III20xQQ")
 _CHECKSUM_BYTES = 4
+# As in `_native/checksums.h`.
+_BLOCK_BYTES = 256
 
 
-class ChecksummedMapping(mmap.mmap):
+class ChecksummedMapping(np.ndarray[Any, np.dtype[np.uint8]]):
     """A segment's file. Native code verifies each block that it reads (`_native/checksummed_mapping.h`)."""
 
     block_checksums: bytes
     on_damage: Callable[[], object]
     is_damaged = False
 
-    def verify_blocks(self) -> None:
-        if scan.compute_block_checksums(memoryview(self)) != self.block_checksums:
-            self.report_damage()
+    def has_intact_blocks(self, offset: int = 0) -> bool:
+        first_block = offset // _BLOCK_BYTES
+        checksums = scan.compute_block_checksums(self.data[first_block * _BLOCK_BYTES :], first_block)
+        return self.block_checksums.endswith(checksums)
 
     def report_damage(self) -> NoReturn:
         self.is_damaged = True
@@ -58,16 +65,16 @@ class Segment:
     def __init__(self, content: memoryview, path: Path | None = None) -> None:
         self.content = content
         self.path = path
-        self.start, self.stop, self.stored_count, scored_offset = _HEADER.unpack_from(content)
-        self.scored_postings = content[scored_offset:]
+        self.start, self.stop, self.stored_count, scored_offset, _ = _FOOTER.unpack(content[-_FOOTER.size :])
+        self.scored_postings = content[scored_offset : -_FOOTER.size]
 
     @property
     def is_damaged(self) -> bool:
         return isinstance(self.content.obj, ChecksummedMapping) and self.content.obj.is_damaged
 
     def verify_blocks(self) -> None:
-        if isinstance(self.content.obj, ChecksummedMapping):
-            self.content.obj.verify_blocks()
+        if isinstance(self.content.obj, ChecksummedMapping) and not self.content.obj.has_intact_blocks():
+            self.content.obj.report_damage()
 
     def get_segment(self) -> "Segment":
         return self
@@ -148,41 +155,82 @@ def build_segment(parts: Sequence[PendingRows], *, in_background: bool, omits_ke
 
 def merge_segments(segments: Sequence[Segment], rows: RowSnapshot) -> Segment:
     """Join consecutive `segments`, which `rows` covers, and drop their dead rows."""
+    chunks: list[bytes | memoryview] = []
+    _write_merged_chunks(segments, rows, chunks.append)
+    return Segment(memoryview(b"".join(chunks)))
+
+
+def save_segments(
+    directory: Path, segments: Sequence[Segment], rows: RowSnapshot, on_damage: Callable[[], object]
+) -> Segment:
+    """Like `merge_segments`, into a new file. Any thread that reads the result may call `on_damage`."""
+    path = directory / f"{segments[0].start}-{segments[-1].stop}{FILE_SUFFIX}"
+    block_checksums: list[bytes] = []
+    size = checksum = 0
+    footer = b""
+
+    def write_chunk(chunk: bytes | memoryview) -> None:
+        nonlocal size, checksum, footer
+        block_checksums.append(scan.compute_block_checksums(memoryview(chunk), size // _BLOCK_BYTES))
+        size, checksum = size + len(chunk), zlib.crc32(chunk, checksum)
+        footer = (footer + chunk[-_FOOTER.size :])[-_FOOTER.size :]
+        write_incrementally(file, chunk)
+
+    with open_atomically(path) as file:
+        _write_merged_chunks(segments, rows, write_chunk)
+        write_incrementally(file, checksum.to_bytes(_CHECKSUM_BYTES))
+    mapping = _map_file(path, size, footer, on_damage)
+    mapping.block_checksums = b"".join(block_checksums)
+    *_, scored_offset, resident_offset = _FOOTER.unpack(footer)
+    if not mapping.has_intact_blocks(resident_offset):
+        path.unlink()
+        raise CorruptionError(f"term segment path={path} does not hold what was written")
+    touch_pages(mapping[scored_offset:])
+    return Segment(mapping.data, path)
+
+
+def load_segment(path: Path, on_damage: Callable[[], object] = lambda: None) -> Segment:
+    size = path.stat().st_size - _CHECKSUM_BYTES
+    if path.suffix != FILE_SUFFIX or size < _FOOTER.size:
+        raise CorruptionError(f"path={path} is not a term segment")
+    with path.open("rb") as file:
+        file.seek(size - _FOOTER.size)
+        footer, checksum = file.read(_FOOTER.size), int.from_bytes(file.read())
+    mapping = _map_file(path, size, footer, on_damage)
+    mapping.block_checksums = scan.compute_block_checksums(mapping.data, 0)
+    if zlib.crc32(mapping.data) != checksum or mapping.data[-_FOOTER.size :] != footer:
+        raise CorruptionError(f"term segment path={path} does not match its checksum")
+    return Segment(mapping.data, path)
+
+
+def _write_merged_chunks(
+    segments: Sequence[Segment], rows: RowSnapshot, write_chunk: Callable[[bytes | memoryview], object]
+) -> None:
     live_count = count_set_bits(rows.liveness, segments[0].start, segments[-1].stop)
     contents = tuple(segment.content for segment in segments)
     try:
-        return Segment(memoryview(native.merge_segments(contents, rows.liveness, live_count)))
+        if len(segments) == 1 and live_count == segments[0].stored_count:
+            write_chunk(contents[0])
+        else:
+            native.merge_segments(contents, rows.liveness, live_count, write_chunk)
     finally:
         for segment in segments:
             segment.verify_blocks()
 
 
-def save_segment(directory: Path, segment: Segment, on_damage: Callable[[], object]) -> Segment:
-    """Return the same segment, mapped from its new file. Any thread that reads it may call `on_damage`."""
-    path = directory / f"{segment.start}-{segment.stop}{FILE_SUFFIX}"
-    # Joining the two parts would copy up to 256 MiB while holding the GIL.
-    write_atomically(path, [segment.content, zlib.crc32(segment.content).to_bytes(_CHECKSUM_BYTES)])
-    mapping, _ = _map_file(path, on_damage)
-    mapping.block_checksums = scan.compute_block_checksums(segment.content)
-    return Segment(memoryview(mapping), path)
-
-
-def load_segment(path: Path, on_damage: Callable[[], object] = lambda: None) -> Segment:
-    if path.suffix != FILE_SUFFIX or path.stat().st_size < _HEADER.size + _CHECKSUM_BYTES:
-        raise CorruptionError(f"path={path} is not a term segment")
-    mapping, checksum = _map_file(path, on_damage)
-    segment = Segment(memoryview(mapping), path)
-    mapping.block_checksums = scan.compute_block_checksums(segment.content)
-    if zlib.crc32(segment.content) != checksum:
-        raise CorruptionError(f"term segment path={path} does not match its checksum")
-    return segment
-
-
-def _map_file(path: Path, on_damage: Callable[[], object]) -> tuple[ChecksummedMapping, int]:
-    """Return the content, and the checksum that follows it."""
+def _map_file(path: Path, size: int, footer: bytes, on_damage: Callable[[], object]) -> ChecksummedMapping:
+    """Map `size` bytes. The resident part is a copy, which the caller must verify once."""
+    *_, scored_offset, resident_offset = _FOOTER.unpack(footer)
+    if not scored_offset <= resident_offset < size:
+        raise CorruptionError(f"term segment path={path} has resident_offset={resident_offset}")
+    resident_offset -= resident_offset % mmap.PAGESIZE
     with path.open("rb") as file:
-        size = file.seek(-_CHECKSUM_BYTES, os.SEEK_END)
-        mapping = ChecksummedMapping(file.fileno(), size, access=mmap.ACCESS_READ)
-        guard_mapping(mapping)
-        mapping.on_damage = on_damage
-        return mapping, int.from_bytes(file.read())
+        pages = mmap.mmap(file.fileno(), size, access=mmap.ACCESS_READ)
+        guard_mapping(pages, resident_offset)
+        native.read_resident_part(pages, file.fileno(), resident_offset)
+        with contextlib.suppress(AttributeError, OSError):
+            os.posix_fadvise(file.fileno(), resident_offset, 0, os.POSIX_FADV_DONTNEED)
+            pages.madvise(mmap.MADV_HUGEPAGE, scored_offset - scored_offset % mmap.PAGESIZE)
+    mapping = wrap_mapping(pages).view(ChecksummedMapping)
+    mapping.on_damage = on_damage
+    return mapping

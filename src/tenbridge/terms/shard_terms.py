@@ -23,7 +23,7 @@ from tenbridge.terms.segment import (
     build_segment,
     load_segment,
     merge_segments,
-    save_segment,
+    save_segments,
 )
 
 logger = logging.getLogger(__name__)
@@ -252,10 +252,10 @@ class ShardTerms:
         return self._merge_segments(segments, rows)
 
     def _merge_segments(self, segments: list[Segment], rows: RowSnapshot) -> Segment:
-        segment = merge_segments(segments, rows)
-        if segment.stop - segment.start < MIN_FILE_ROWS and len(segment.content) < MIN_FILE_BYTES:
-            return segment
-        return save_segment(self._directory, segment, self._on_damage)
+        size = sum(len(segment.content) for segment in segments)
+        if segments[-1].stop - segments[0].start < MIN_FILE_ROWS and size < MIN_FILE_BYTES:
+            return merge_segments(segments, rows)
+        return save_segments(self._directory, segments, rows, self._on_damage)
 
 
 def _is_newer(segment: Segment, rows: RowSnapshot) -> bool:

@@ -26,13 +26,17 @@ PyObject *bind_compute_checksums(PyObject *Py_UNUSED(module), PyObject *argument
 
 PyObject *bind_compute_block_checksums(PyObject *Py_UNUSED(module), PyObject *arguments) {
     Py_buffer content;
-    if (!PyArg_ParseTuple(arguments, "y*", &content)) return NULL;
+    Py_ssize_t first_block;
+    if (!PyArg_ParseTuple(arguments, "y*n", &content, &first_block)) return NULL;
     size_t block_count = count_blocks(content.len);
     PyObject *result = PyBytes_FromStringAndSize(NULL, block_count * sizeof(uint32_t));
     if (result) {
         uint32_t *checksums = (uint32_t *)PyBytes_AS_STRING(result);
         PyThreadState *thread = PyEval_SaveThread();
-        for (size_t i = 0; i < block_count; i++) checksums[i] = compute_block_checksum(content.buf, content.len, i);
+        for (size_t i = 0; i < block_count; i++) {
+            size_t offset = i * CHECKSUM_BLOCK_BYTES;
+            checksums[i] = compute_block_checksum((const char *)content.buf + offset, content.len - offset, first_block + i);
+        }
         PyEval_RestoreThread(thread);
     }
     PyBuffer_Release(&content);

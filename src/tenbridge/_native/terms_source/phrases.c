@@ -295,8 +295,7 @@ static bool match_reading(Matcher *matcher, const uint64_t *first, const uint64_
     const WordKey *keys = (const WordKey *)matcher->keys.data;
     size_t first_step = matcher->step + 1;
     for (const uint64_t *value = first, *step_stop; value < stop; value = step_stop) {
-        step_stop = value + 1;
-        while (step_stop < stop && (step_stop[-1] < MARKER_COUNT || *step_stop == ALTERNATIVE)) step_stop++;
+        step_stop = find_step_stop(value, stop);
         bool has_match = false;
         size_t step = ++matcher->step;
         /* In descending order, a key overwrites only entries that no remaining key reads. */

@@ -18,6 +18,12 @@ enum {
     MARKER_COUNT,
 };
 
+/* Returns the end of the step of a reading that starts at `value`: its markers, and its alternative hashes. */
+static inline const uint64_t *find_step_stop(const uint64_t *value, const uint64_t *stop) {
+    for (value++; value < stop && (value[-1] < MARKER_COUNT || *value == ALTERNATIVE);) value++;
+    return value;
+}
+
 /* A key of the word or identifier that the code points [start, stop) of the source text spell. */
 typedef struct {
     uint64_t hash, start, stop;

@@ -1,121 +1,180 @@
 #include "scored_postings.h"
 
-enum { RADIX_BITS = 8, RADIX = 1 << RADIX_BITS, MAX_INSERTION_SORT_COUNT = 48 };
+#include "occurrences.h"
 
-typedef struct __attribute__((packed, aligned(4))) {
-    uint64_t hash;
-    uint32_t posting;
-} Occurrence;
+typedef struct {
+    Output *output;
+    uint64_t start_offset;
+    ScoredFooter footer;
+    uint8_t ranked_codes[IMPACT_CODE_COUNT]; /* By descending saturation */
+    bool has_ranks;
+    Buffer entries, summaries, bitmaps;
+} ScoredWriter;
 
-void add_scored_text(ScoredWriter *writer, const Text *text, uint32_t row_offset) {
-    TextTerms *terms = &writer->terms;
-    if (!collect_text_terms(terms, text, false)) writer->occurrences.has_failed = true;
-    for (size_t i = 0; i < terms->count; i++) {
-        uint32_t posting = row_offset << IMPACT_BITS | compute_impact_code(terms, &terms->terms[i]);
-        append_bytes(&writer->occurrences, &(Occurrence){terms->terms[i].hash, posting}, sizeof(Occurrence));
+static void rank_codes(ScoredWriter *writer) {
+    float saturations[IMPACT_CODE_COUNT];
+    uint8_t *codes = writer->ranked_codes;
+    compute_saturations(TYPICAL_LENGTH, saturations);
+    for (size_t code = 0; code < IMPACT_CODE_COUNT; code++) {
+        size_t rank = code;
+        for (; rank && saturations[codes[rank - 1]] < saturations[code]; rank--) codes[rank] = codes[rank - 1];
+        codes[rank] = code;
     }
+    writer->has_ranks = true;
 }
 
-/* A stable radix sort by hash. Each pass takes the highest bits in which the hashes differ. */
-static void sort_occurrences(Occurrence *items, Occurrence *scratch, size_t count) {
-    if (count <= MAX_INSERTION_SORT_COUNT) {
-        for (size_t i = 1; i < count; i++) {
-            Occurrence item = items[i];
-            size_t index = i;
-            for (; index && items[index - 1].hash > item.hash; index--) items[index] = items[index - 1];
-            items[index] = item;
-        }
-        return;
+static void summarize_codes(ScoredWriter *writer, const uint32_t *postings, ListSummary *summary) {
+    if (!writer->has_ranks) rank_codes(writer);
+    uint32_t counts[IMPACT_CODE_COUNT] = {0};
+    for (size_t i = 0; i < summary->count; i++) counts[postings[i] % IMPACT_CODE_COUNT]++;
+    uint8_t max_frequency = 0, min_code = UINT8_MAX;
+    for (size_t code = IMPACT_CODE_COUNT; code--;) {
+        uint8_t frequency = counts[code] ? code % FREQUENCY_LEVEL_COUNT : 0;
+        max_frequency = frequency > max_frequency ? frequency : max_frequency;
+        min_code = counts[code] ? code : min_code;
     }
-    uint64_t differences = 0;
-    for (size_t i = 1; i < count; i++) differences |= items[i].hash ^ items[0].hash;
-    if (!differences) return;
-    int shift = 64 - RADIX_BITS - __builtin_clzll(differences | (RADIX - 1));
-    size_t cursors[RADIX + 1] = {0};
-    for (size_t i = 0; i < count; i++) cursors[(items[i].hash >> shift) % RADIX + 1]++;
-    for (size_t digit = 1; digit < RADIX; digit++) cursors[digit] += cursors[digit - 1];
-    for (size_t i = 0; i < count; i++) scratch[cursors[(items[i].hash >> shift) % RADIX]++] = items[i];
-    memcpy(items, scratch, count * sizeof *items);
-    for (size_t digit = 0, start = 0; digit < RADIX; start = cursors[digit++])
-        if (cursors[digit] - start > 1) sort_occurrences(items + start, scratch, cursors[digit] - start);
+    summary->max_code = min_code - min_code % FREQUENCY_LEVEL_COUNT + max_frequency;
+    const uint8_t *code = writer->ranked_codes;
+    for (size_t count = counts[*code]; count <= summary->count / HIGH_CODE_DIVISOR;) count += counts[*++code];
+    summary->high_code = *code;
 }
 
-static inline size_t count_postings(const ScoredWriter *writer) { return writer->postings.size / sizeof(uint32_t); }
-
-static inline void append_entry(ScoredWriter *writer, uint64_t hash, size_t offset) {
-    append_bytes(&writer->entries, &(TermEntry){hash, offset}, sizeof(TermEntry));
-}
-
-static bool finish_entries(ScoredWriter *writer) {
-    append_entry(writer, UINT64_MAX, count_postings(writer));
-    return count_postings(writer) <= UINT32_MAX && !writer->entries.has_failed && !writer->postings.has_failed;
-}
-
-bool finish_scored_build(ScoredWriter *writer) {
-    if (!reserve_bytes(&writer->occurrences, writer->occurrences.size + 1)) return false;
-    Occurrence *items = (Occurrence *)writer->occurrences.data;
-    size_t count = writer->occurrences.size / sizeof *items;
-    Occurrence *scratch = items;
-    items += count;
-    for (size_t i = 0; i < count; i++) items[i] = scratch[count - 1 - i];
-    sort_occurrences(items, scratch, count);
+/* Overwrites `postings` with their impact codes. */
+static void write_dense_list(ScoredWriter *writer, uint32_t *postings, size_t count) {
+    size_t row_count = writer->footer.stop - writer->footer.start, size = measure_ranked_bitmap(row_count);
+    if (!reserve_bytes(&writer->bitmaps, size)) return;
+    uint8_t *bitmap = memset(writer->bitmaps.data + writer->bitmaps.size, 0, size), *codes = (uint8_t *)postings;
+    uint32_t *ranks = (uint32_t *)(bitmap + measure_bitmap(row_count));
     for (size_t i = 0; i < count; i++) {
-        if (!i || items[i].hash != items[i - 1].hash) append_entry(writer, items[i].hash, i);
-        append_bytes(&writer->postings, &items[i].posting, sizeof(uint32_t));
+        uint32_t posting = postings[i], row = posting >> IMPACT_BITS;
+        bitmap[row / 8] |= 1 << row % 8;
+        ranks[row / RANK_INTERVAL + 1] = i + 1;
+        codes[i] = posting;
     }
-    return finish_entries(writer);
+    for (size_t i = 1; i <= round_up(row_count, RANK_INTERVAL) / RANK_INTERVAL; i++) ranks[i] = ranks[i] ? ranks[i] : ranks[i - 1];
+    write_bytes(writer->output, codes, count);
+    write_padding(writer->output, sizeof(uint32_t));
+    writer->bitmaps.size += size, writer->footer.bitmap_count++;
 }
 
-static void append_live_postings(ScoredWriter *writer, const ScoredPostings *part, const TermEntry *entry,
-                                 uint32_t start, const uint8_t *liveness) {
-    for (size_t i = entry->offset; i < entry[1].offset && i < part->header.posting_count; i++) {
-        size_t row = (size_t)part->header.start + (part->postings[i] >> IMPACT_BITS);
-        if (row >= part->header.stop || !(liveness[row >> 3] >> (row & 7) & 1)) continue;
-        uint32_t posting = part->postings[i] + ((part->header.start - start) << IMPACT_BITS);
-        append_bytes(&writer->postings, &posting, sizeof posting);
-    }
+static inline uint64_t get_list_offset(const ScoredWriter *writer) {
+    return (writer->output->size - writer->start_offset) / sizeof(uint32_t);
 }
 
-bool merge_scored_postings(ScoredWriter *writer, const ScoredPostings *parts, size_t part_count,
-                           const uint8_t *liveness) {
-    size_t *cursors = calloc(part_count, sizeof *cursors);
-    if (!cursors) return false;
-    for (;;) {
-        const TermEntry *lowest = NULL;
-        for (size_t i = 0; i < part_count; i++) {
-            const TermEntry *entry = parts[i].entries + cursors[i];
-            if (cursors[i] < parts[i].header.term_count && (!lowest || entry->hash < lowest->hash)) lowest = entry;
+/* The rows of `postings` are inside the segment. */
+static void write_list(ScoredWriter *writer, uint64_t hash, uint32_t *postings, size_t count) {
+    if (!count) return;
+    uint32_t offset = get_list_offset(writer);
+    append_bytes(&writer->entries, &(TermEntry){hash, offset}, sizeof(TermEntry));
+    if (count >= MIN_LONG_LIST_COUNT) {
+        ListSummary summary = {.hash = hash, offset, count, writer->footer.bitmap_count};
+        summarize_codes(writer, postings, &summary);
+        append_bytes(&writer->summaries, &summary, sizeof summary);
+    }
+    if (is_dense_list(count, writer->footer.stop - writer->footer.start)) write_dense_list(writer, postings, count);
+    else write_bytes(writer->output, postings, count * sizeof *postings);
+}
+
+static void write_dictionary(ScoredWriter *writer) {
+    size_t term_count = writer->entries.size / sizeof(TermEntry), bucket_count = count_buckets(term_count);
+    writer->output->buffer.has_failed |= get_list_offset(writer) > UINT32_MAX;
+    writer->footer.term_count = term_count, writer->footer.posting_count = get_list_offset(writer);
+    append_bytes(&writer->entries, &(TermEntry){UINT64_MAX, writer->footer.posting_count}, sizeof(TermEntry));
+    size_t size = (bucket_count + 1) * sizeof(uint32_t);
+    if (reserve_bytes(&writer->entries, size)) {
+        const TermEntry *entries = (const TermEntry *)writer->entries.data;
+        uint32_t *directory = memset(writer->entries.data + writer->entries.size, 0, size);
+        for (size_t i = 0; i < term_count; i++) directory[find_term_bucket(entries[i].hash, bucket_count) + 1]++;
+        for (size_t bucket = 0; bucket < bucket_count; bucket++) directory[bucket + 1] += directory[bucket];
+        writer->entries.size += size;
+    }
+    write_buffer(writer->output, &writer->entries);
+}
+
+static void write_summaries(ScoredWriter *writer) {
+    const ListSummary *summaries = (const ListSummary *)writer->summaries.data, empty_slot = {0};
+    size_t count = writer->summaries.size / sizeof *summaries, home_slot_count = count + count / 2, slot = 0;
+    for (size_t i = 0; i < count || slot < home_slot_count; slot++) {
+        bool is_due = i < count && find_term_bucket(summaries[i].hash, home_slot_count) <= slot;
+        write_bytes(writer->output, is_due ? &summaries[i++] : &empty_slot, sizeof *summaries);
+    }
+    writer->footer.slot_count = slot, writer->footer.home_slot_count = home_slot_count;
+    writer->summaries.size = 0;
+    write_buffer(writer->output, &writer->summaries);
+}
+
+static uint64_t finish_section(ScoredWriter *writer) {
+    write_dictionary(writer);
+    write_padding(writer->output, BITMAP_ALIGNMENT);
+    uint64_t resident_offset = writer->output->size;
+    write_buffer(writer->output, &writer->bitmaps);
+    write_summaries(writer);
+    write_bytes(writer->output, &writer->footer, sizeof writer->footer);
+    return resident_offset;
+}
+
+void add_scored_terms(Buffer *occurrences, const TextTerms *terms, uint32_t row_offset) {
+    if (!reserve_bytes(occurrences, terms->count * sizeof(Occurrence) + 1)) return;
+    Occurrence *items = (Occurrence *)(occurrences->data + occurrences->size);
+    for (size_t i = 0; i < terms->count; i++)
+        items[i] = (Occurrence){terms->terms[i].hash, row_offset << IMPACT_BITS | compute_impact_code(terms, &terms->terms[i])};
+    occurrences->size += terms->count * sizeof *items;
+}
+
+uint64_t build_scored_postings(Output *output, uint32_t start, uint32_t stop, Buffer *occurrences) {
+    ScoredWriter writer = {output, output->size, .footer = {.start = start, stop}};
+    size_t count = occurrences->size / sizeof(Occurrence);
+    if (count <= UINT32_MAX && reserve_bytes(occurrences, occurrences->size + 1)) {
+        Occurrence *items = (Occurrence *)occurrences->data;
+        sort_occurrences(items, items + count, count);
+        uint32_t *postings = (uint32_t *)(items + count);
+        for (size_t first = 0, index = 0; first < count; first = index) {
+            for (; index < count && items[index].key == items[first].key; index++) postings[index - first] = items[index].value;
+            write_list(&writer, items[first].key, postings, index - first);
         }
-        if (!lowest) break;
-        size_t offset = count_postings(writer);
+    } else {
+        output->buffer.has_failed = true;
+    }
+    return finish_section(&writer);
+}
+
+static void append_live_postings(Buffer *buffer, const ScoredPostings *part, const TermEntry *entry, uint32_t start,
+                                 const uint8_t *liveness) {
+    TermList list = open_short_list(part, entry);
+    /* The size of a dense list is a quarter of its count. */
+    if (list.count >= MIN_LONG_LIST_COUNT / sizeof(uint32_t)) find_long_list(part, entry->hash, &list);
+    if (!reserve_bytes(buffer, (list.count + 1) * sizeof(uint32_t))) return;
+    uint32_t *output = (uint32_t *)(buffer->data + buffer->size), first_row = part->footer.start, stop = part->footer.stop;
+    uint32_t shift = (first_row - start) << IMPACT_BITS, posting;
+    for (ListReader reader = open_list_reader(part, list); read_scored_posting(&reader, true, &posting);) {
+        size_t row = (size_t)first_row + (posting >> IMPACT_BITS);
+        if (row >= stop) break;
+        *output = posting + shift;
+        output += liveness[row >> 3] >> (row & 7) & 1;
+    }
+    buffer->size = (uint8_t *)output - buffer->data;
+}
+
+uint64_t merge_scored_postings(Output *output, const ScoredPostings *parts, size_t part_count, const uint8_t *liveness) {
+    ScoredWriter writer = {output, output->size, .footer = {.start = parts->footer.start, parts[part_count - 1].footer.stop}};
+    size_t *cursors = calloc(part_count, sizeof *cursors);
+    Buffer postings = {.has_failed = !cursors};
+    while (!postings.has_failed && !output->buffer.has_failed) {
+        uint64_t hash = UINT64_MAX;
+        bool has_term = false;
+        for (size_t i = 0; i < part_count; i++) {
+            uint64_t next_hash = parts[i].entries[cursors[i]].hash;
+            bool is_open = cursors[i] < parts[i].footer.term_count;
+            hash = is_open && next_hash < hash ? next_hash : hash, has_term |= is_open;
+        }
+        if (!has_term) break;
         for (size_t i = 0; i < part_count; i++)
-            if (cursors[i] < parts[i].header.term_count && parts[i].entries[cursors[i]].hash == lowest->hash)
-                append_live_postings(writer, &parts[i], parts[i].entries + cursors[i]++, parts->header.start, liveness);
-        if (count_postings(writer) > offset) append_entry(writer, lowest->hash, offset);
+            if (parts[i].entries[cursors[i]].hash == hash && cursors[i] < parts[i].footer.term_count)
+                append_live_postings(&postings, &parts[i], parts[i].entries + cursors[i]++, writer.footer.start, liveness);
+        write_list(&writer, hash, (uint32_t *)postings.data, postings.size / sizeof(uint32_t));
+        postings.size = 0;
     }
     free(cursors);
-    return finish_entries(writer);
-}
-
-ScoredHeader create_scored_header(const ScoredWriter *writer, uint32_t start, uint32_t stop) {
-    return (ScoredHeader){start, stop, writer->entries.size / sizeof(TermEntry) - 1, count_postings(writer)};
-}
-
-void copy_scored_postings(const ScoredWriter *writer, ScoredHeader header, char *output) {
-    const TermEntry *entries = (const TermEntry *)writer->entries.data;
-    memcpy(output, &header, sizeof header);
-    memcpy(output + sizeof header, entries, writer->entries.size);
-    uint32_t *directory = (uint32_t *)(output + sizeof header + writer->entries.size);
-    size_t bucket_count = count_buckets(header.term_count);
-    memset(directory, 0, (bucket_count + 1) * sizeof *directory);
-    for (size_t i = 0; i < header.term_count; i++) directory[find_term_bucket(entries[i].hash, bucket_count) + 1]++;
-    for (size_t bucket = 0; bucket < bucket_count; bucket++) directory[bucket + 1] += directory[bucket];
-    if (header.posting_count) memcpy(directory + bucket_count + 1, writer->postings.data, writer->postings.size);
-}
-
-void free_scored_writer(ScoredWriter *writer) {
-    free_text_terms(&writer->terms);
-    free(writer->occurrences.data);
-    free(writer->entries.data);
-    free(writer->postings.data);
+    write_buffer(output, &postings);
+    return finish_section(&writer);
 }

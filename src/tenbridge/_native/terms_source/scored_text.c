@@ -16,6 +16,13 @@ static inline uint32_t *find_slot(const TextTerms *terms, uint64_t hash) {
     return &slots[index];
 }
 
+TextTerm *find_text_term(const TextTerms *terms, uint64_t hash) {
+    uint32_t slot = *find_slot(terms, hash);
+    return slot ? &terms->terms[slot - 1] : NULL;
+}
+
+uint64_t hash_form(uint64_t word_hash) { return extend_hash(word_hash, FORM_SALT); }
+
 /* A slot holds a term's index plus 1. At most half of the slots are used. */
 static bool resize_slots(TextTerms *terms, size_t slot_count) {
     if (!reserve_bytes(&terms->slots, slot_count * sizeof(uint32_t)) ||
@@ -32,7 +39,7 @@ static inline void add_term(TextTerms *terms, uint64_t hash, TermKind kind, cons
     if (2 * terms->count == terms->slot_count && !resize_slots(terms, 2 * terms->slot_count)) return;
     uint32_t *slot = find_slot(terms, hash);
     if (!*slot) {
-        terms->terms[terms->count] = (TextTerm){hash, first, stop, 0, kind};
+        terms->terms[terms->count] = (TextTerm){hash, first, stop, 0, kind, false};
         *slot = ++terms->count;
     }
     terms->terms[*slot - 1].frequency++;
@@ -103,7 +110,7 @@ bool collect_text_terms(TextTerms *terms, const Text *text, bool is_query) {
         }
         uint64_t stem = hash_stem(word);
         add_term(terms, stem, STEM_TERM, word, word + 1);
-        if (stem != word->hash) add_term(terms, extend_hash(word->hash, FORM_SALT), FORM_TERM, word, word + 1);
+        if (stem != word->hash) add_term(terms, hash_form(word->hash), FORM_TERM, word, word + 1);
         if (is_query || word->is_capitalized) add_fuzzy_terms(terms, word, is_query);
     }
     terms->length_level = find_nearest_level(LENGTH_LEVELS, LENGTH_LEVEL_COUNT, terms->length);

@@ -19,6 +19,7 @@ typedef struct {
     const Word *first, *stop;
     uint32_t frequency;
     TermKind kind;
+    bool is_word_key; /* For the segment builder: the text has a word key with this hash. */
 } TextTerm;
 
 /* Start zeroed, and end with free_text_terms. `length` is the number of occurrences of stems. */
@@ -47,6 +48,12 @@ typedef struct {
  * document only a capitalised one. */
 bool collect_text_terms(TextTerms *terms, const Text *text, bool is_query);
 void free_text_terms(TextTerms *terms);
+
+/* Returns NULL if the text lacks the term. */
+TextTerm *find_text_term(const TextTerms *terms, uint64_t hash);
+
+/* Returns the hash of the FORM_TERM of a word. */
+uint64_t hash_form(uint64_t word_hash);
 
 uint8_t compute_impact_code(const TextTerms *terms, const TextTerm *term);
 
