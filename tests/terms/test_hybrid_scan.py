@@ -178,7 +178,7 @@ def test_damaged_postings_never_give_a_dead_row(site):
     for query in QUERIES:
         damaged = bytearray(second[0])
         for _ in range(2_000):
-            damaged[generator.randrange(16, len(damaged))] = generator.randrange(256)
+            damaged[generator.randrange(len(damaged) - 32)] = generator.randrange(256)
         block, *_ = site.search_natively(query, (first, (memoryview(bytes(damaged)), *second[1:])))
         assert all(IS_LIVE[int(site.snapshots[shard].get_id(row))] for shard, row in list_hit_rows(block))
 

@@ -28,17 +28,15 @@ static bool parse_parts(PyObject *contents, const Shard *shard, LexicalBatch *ba
         const Py_buffer *view = PyMemoryView_Check(content) ? PyMemoryView_GET_BUFFER(content) : NULL;
         TermPart *part = &batch->parts[batch->part_count++];
         *part = (TermPart){.shard = shard, .owner = content};
-        if (!REQUIRE(view && PyBuffer_IsContiguous(view, 'C') && (size_t)view->len >= sizeof(ScoredHeader),
+        if (!REQUIRE(view && PyBuffer_IsContiguous(view, 'C'),
                      "postings[%zd] of shard=%u is not a memoryview of a section", i, shard->number) ||
             !get_block_checksums(content, &part->blocks))
             return false;
-        bool is_valid = open_scored_postings(&part->scored, view->buf, view->len) && part->scored.header.start == stop;
-        if (!verify_blocks(&part->blocks, view->buf, (const char *)view->buf + sizeof(ScoredHeader)))
-            return report_damage(content);
-        if (!REQUIRE(is_valid, "postings[%zd] of shard=%u is not a valid section that starts at row=%zu", i,
+        if (!REQUIRE(open_scored_postings(&part->scored, view->buf, view->len) && part->scored.footer.start == stop,
+                     "postings[%zd] of shard=%u is not a valid section that starts at row=%zu", i,
                      shard->number, stop))
             return false;
-        stop = part->scored.header.stop;
+        stop = part->scored.footer.stop;
     }
     return REQUIRE(stop >= shard->row_count, "the postings of shard=%u end before row_count=%zu", shard->number,
                    shard->row_count);

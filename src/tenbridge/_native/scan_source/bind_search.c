@@ -14,7 +14,7 @@ static size_t idle_workspace_count;
 
 static void destroy_workspaces(Workspaces workspaces) {
     if (workspaces.dense) destroy_workspace(workspaces.dense);
-    destroy_hybrid_workspace(workspaces.hybrid);
+    if (workspaces.hybrid) destroy_hybrid_workspace(workspaces.hybrid);
 }
 
 static bool acquire_workspaces(Workspaces *workspaces) {

@@ -12,6 +12,7 @@
 #define _DEFAULT_SOURCE
 #include "hybrid.h"
 
+#include <sys/mman.h>
 #include <time.h>
 
 #include "buffer.h"
@@ -35,22 +36,24 @@ _Static_assert((int)GROUP_SIZE <= (int)ROW_BATCH_SIZE && (int)GROUP_SIZE <= (int
 static const float MAX_VECTOR_NORM = 1.001f;
 
 /* The constants below affect time, not results. Costs are in seconds, with cold caches. */
-static const float POSTING_COST = 1e-9f, LOOKUP_COST = 80e-9f, VECTOR_COMPONENT_COST = 0.5e-9f;
+static const float BYTE_COST = 0.25e-9f, LOOKUP_COST = 80e-9f, VECTOR_COMPONENT_COST = 0.5e-9f;
 static const float DENSE_LIMIT_EXPONENT = 0.4f;
 /* Terms that together can add at most this to a score are looked up only for rows that pass with their vectors. */
-static const float MAX_DEFERRED_SCORE = 0.25f;
+static const float MAX_DEFERRED_SCORE = 0.1f;
+/* With dense lists, terms stay unread if together they can add at most this share of the required score. */
+static const float MAX_UNREAD_SHARE = 0.15f;
 /* During the scan, only rows that would be hits with the hits' mean inner product minus this are scored. */
 static const float EAGER_MARGIN = 0.05f;
 
 typedef struct {
     uint32_t value, row, part;
-    uint32_t next;  /* In a level's chain: the next candidate's index plus 1, or 0. */
-    uint32_t rank;  /* `value` lacks the terms from this rank on. */
+    uint32_t next; /* In a level's chain: the next candidate's index plus 1, or 0. */
+    uint16_t pending_terms;
 } Candidate;
 
 struct HybridWorkspace {
     RowChunk chunk;
-    TermValues values[MAX_QUERY_TERMS];
+    TermScores scores[MAX_QUERY_TERMS];
     Buffer lists, queue;
 };
 
@@ -59,10 +62,9 @@ typedef struct {
     HybridWorkspace *workspace;
     Ranking *ranking;
     size_t term_count;
-    /* The terms that occur, by descending bound per posting. An index of `order` is a rank. */
+    /* The terms that occur, by descending weight per posting. */
     uint8_t order[MAX_QUERY_TERMS];
-    size_t present_count, deferred_rank;
-    int32_t remaining_bounds[MAX_QUERY_TERMS + 1]; /* What the terms from a rank on can add, in steps. */
+    size_t present_count;
     float score_step, vector_cost;
     float dense_bound;     /* No row but the hits of the vector search has a higher inner product. */
     size_t dense_limit;    /* Of the last vector search, or 0. */
@@ -75,11 +77,14 @@ typedef struct {
     int top_level;
 } Search;
 
-HybridWorkspace *create_hybrid_workspace(void) { return calloc(1, sizeof(HybridWorkspace)); }
+HybridWorkspace *create_hybrid_workspace(void) {
+    void *pages = mmap(NULL, sizeof(HybridWorkspace), PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    return pages == MAP_FAILED ? NULL : pages;
+}
 
 void destroy_hybrid_workspace(HybridWorkspace *workspace) {
-    if (workspace) free(workspace->lists.data), free(workspace->queue.data);
-    free(workspace);
+    free(workspace->lists.data), free(workspace->queue.data);
+    munmap(workspace, sizeof *workspace);
 }
 
 double read_clock(void) {
@@ -96,45 +101,54 @@ static bool check_progress(Search *search, float seconds) {
     return search->status == SEARCH_OK && !search->ranking->invalid_shard;
 }
 
-static inline PostingList *get_list(const Search *search, size_t part, size_t rank) {
-    return (PostingList *)search->workspace->lists.data + part * search->term_count + search->order[rank];
+/* Returns the part's list of each term. */
+static inline PostingList *get_lists(const Search *search, size_t part) {
+    return (PostingList *)search->workspace->lists.data + part * search->term_count;
 }
 
 /* The lowest lexical score, in steps, with which a row of the inner product `dense_score` can be a hit. */
 static inline int32_t find_min_score(const Search *search, float dense_score) {
     float threshold = search->ranking->threshold;
     float rounding_error = 1e-6f * (fabsf(threshold) + fabsf(dense_score));
-    return clamp_value((threshold - dense_score - rounding_error) / search->score_step, 0, 1 << (32 - SCORE_SHIFT));
+    return clamp_value((threshold - dense_score - rounding_error) / search->score_step, 0, UINT16_MAX);
 }
 
 /* Preparation */
 
 static void prepare_terms(Search *search, const LexicalQuery *query) {
-    const PostingList *lists = (const PostingList *)search->workspace->lists.data;
     float gains[MAX_QUERY_TERMS], saturations[IMPACT_CODE_COUNT], total_weight = 0;
+    for (size_t term = 0; term < query->term_count; term++) total_weight += query->terms[term].weight;
+    search->score_step = query->term_count ? total_weight / MAX_SCORE : 1;
+    compute_saturations(query->average_length, saturations);
+    uint32_t dense_terms = 0, dense_score = 0;
     for (size_t term = 0; term < query->term_count; term++) {
+        TermScores *scores = &search->workspace->scores[term];
+        float scale = query->terms[term].weight / total_weight * MAX_SCORE;
+        for (size_t code = 0; code < IMPACT_CODE_COUNT; code++)
+            scores->values[code] = (uint32_t)(int32_t)(scale * saturations[code] + 0.5f) << SCORE_SHIFT | 1 << term;
         size_t posting_count = 0;
-        for (size_t part = 0; part < search->index->part_count; part++)
-            posting_count += lists[part * query->term_count + term].count;
-        total_weight += query->terms[term].weight;
+        uint32_t max_dense_value = 0;
+        for (size_t part = 0; part < search->index->part_count; part++) {
+            PostingList *list = &get_lists(search, part)[term];
+            if (!list->stored.count) continue;
+            list->scores = scores, list->max_value = scores->values[list->stored.max_code];
+            if (list->stored.bitmap && list->max_value > max_dense_value) max_dense_value = list->max_value;
+            posting_count += list->stored.count;
+        }
+        dense_terms |= (uint16_t)max_dense_value, dense_score += max_dense_value >> SCORE_SHIFT;
         if (!posting_count) continue;
         gains[term] = query->terms[term].weight / posting_count;
         size_t rank = search->present_count++;
         for (; rank && gains[search->order[rank - 1]] < gains[term]; rank--) search->order[rank] = search->order[rank - 1];
         search->order[rank] = term;
     }
-    search->score_step = query->term_count ? total_weight / MAX_SCORE : 1;
-    search->deferred_rank = search->present_count;
-    compute_saturations(query->average_length, saturations);
-    for (size_t rank = search->present_count; rank--;) {
-        uint32_t term = search->order[rank], *values = search->workspace->values[rank];
-        float scale = query->terms[term].weight / total_weight * MAX_SCORE;
+    /* Rounding up adds at most one level per term, and the inverse is rounded up too. */
+    uint32_t level_step = search->workspace->chunk.level_step = dense_score / (UINT8_MAX - 1 - count_bits(dense_terms)) + 1;
+    float inverse_step = 1.00001f / level_step;
+    for (; dense_terms; dense_terms &= dense_terms - 1) {
+        TermScores *scores = &search->workspace->scores[__builtin_ctz(dense_terms)];
         for (size_t code = 0; code < IMPACT_CODE_COUNT; code++)
-            values[code] = (uint32_t)(int32_t)(scale * saturations[code] + 0.5f) << SCORE_SHIFT | 1 << term;
-        /* The highest frequency in the shortest document. */
-        search->remaining_bounds[rank] =
-            search->remaining_bounds[rank + 1] + (values[FREQUENCY_LEVEL_COUNT - 1] >> SCORE_SHIFT);
-        if (search->remaining_bounds[rank] * search->score_step <= MAX_DEFERRED_SCORE) search->deferred_rank = rank;
+            scores->levels[code] = (int32_t)((int32_t)(scores->values[code] >> SCORE_SHIFT) * inverse_step) + 1;
     }
 }
 
@@ -146,38 +160,34 @@ typedef struct {
     float dense_scores[GROUP_SIZE];
 } Group;
 
-static inline int32_t get_bound(const Search *search, const Candidate *candidate) {
-    return (candidate->value >> SCORE_SHIFT) + search->remaining_bounds[candidate->rank];
-}
-
-/* Adds the remaining terms to candidates that have their inner products, offers them and empties the group. */
+/* Adds the pending terms to candidates that have their inner products, offers them and empties the group. */
 static void complete_group(Search *search, Group *group) {
     TermPart *parts = search->index->parts;
-    while (true) {
-        size_t count = 0, rank = search->present_count;
+    for (size_t rank = 0;;) {
+        size_t count = 0, pending_terms = 0;
         for (size_t i = 0; i < group->count; i++) {
             const Candidate *candidate = &group->candidates[i];
-            if (get_bound(search, candidate) < find_min_score(search, group->dense_scores[i])) continue;
-            rank = candidate->rank < rank ? candidate->rank : rank;
+            if ((int32_t)(candidate->value >> SCORE_SHIFT) < find_min_score(search, group->dense_scores[i])) continue;
+            pending_terms |= candidate->pending_terms;
             group->candidates[count] = *candidate, group->dense_scores[count++] = group->dense_scores[i];
         }
         group->count = count;
+        while (rank < search->present_count && !(pending_terms >> search->order[rank] & 1)) rank++;
         if (rank == search->present_count) break;
         Lookup lookups[GROUP_SIZE];
-        size_t lookup_count = 0;
+        size_t lookup_count = 0, term = search->order[rank++];
         for (Candidate *candidate = group->candidates; candidate < group->candidates + count; candidate++) {
-            if (candidate->rank != rank) continue;
-            const PostingList *list = get_list(search, candidate->part, candidate->rank++);
+            const PostingList *list = &get_lists(search, candidate->part)[term];
             lookups[lookup_count] = (Lookup){&parts[candidate->part], list, candidate->row, &candidate->value};
-            lookup_count += list->count > 0;
+            lookup_count += candidate->pending_terms >> term & 1;
         }
-        look_up_rows(lookups, lookup_count, search->workspace->values[rank]);
+        look_up_rows(lookups, lookup_count);
     }
     for (size_t i = 0; i < group->count; i++) {
         const Candidate *candidate = &group->candidates[i];
         const TermPart *part = &parts[candidate->part];
         float score = group->dense_scores[i] + (candidate->value >> SCORE_SHIFT) * search->score_step;
-        offer_hit(search->ranking, (Hit){score, part->scored.header.start + candidate->row, part->shard,
+        offer_hit(search->ranking, (Hit){score, part->scored.footer.start + candidate->row, part->shard,
                                          group->dense_scores[i], candidate->value});
     }
     group->count = 0;
@@ -216,7 +226,7 @@ static void score_candidates(Search *search, float dense_score, size_t max_count
             }
             const Candidate *candidate = &queue[search->heads[level] - 1];
             const TermPart *part = &search->index->parts[candidate->part];
-            append_row(&batches[side], part->shard, part->scored.header.start + candidate->row);
+            append_row(&batches[side], part->shard, part->scored.footer.start + candidate->row);
             group->candidates[group->count++] = *candidate;
             search->heads[level] = candidate->next, search->level_counts[level]--, max_count--;
         }
@@ -254,8 +264,10 @@ static void score_dense_hits(Search *search, const Ranking *dense) {
     group.count = 0;
     for (const Hit *hit = dense->hits + dense->count; hit-- > dense->hits;) {
         const TermPart *part = parts;
-        while (part->shard != hit->shard || part->scored.header.stop <= hit->row) part++;
-        group.candidates[group.count] = (Candidate){.row = hit->row - part->scored.header.start, .part = part - parts};
+        while (part->shard != hit->shard || part->scored.footer.stop <= hit->row) part++;
+        uint32_t value = 0;
+        for (size_t term = 0; term < search->term_count; term++) value += get_lists(search, part - parts)[term].max_value;
+        group.candidates[group.count] = (Candidate){value, hit->row - part->scored.footer.start, part - parts, 0, value};
         group.dense_scores[group.count++] = hit->score;
         if (group.count == GROUP_SIZE) complete_group(search, &group);
     }
@@ -294,37 +306,59 @@ static bool lower_costly_bound(Search *search) {
 
 /* Reading of postings */
 
-/* A row that has none of the terms before the returned rank cannot reach `min_score`. */
-static size_t count_essential_terms(const Search *search, int32_t min_score) {
+/* A part's lists that are not empty, in the search's order. An index of `lists` is a rank. */
+typedef struct {
+    PostingList *lists[MAX_QUERY_TERMS];
+    uint32_t remaining_values[MAX_QUERY_TERMS + 1]; /* The sum of `max_value` from a rank on. */
+    size_t count;
+} PartLists;
+
+static void order_lists(const Search *search, size_t part, PartLists *ordered) {
+    ordered->count = 0;
+    for (size_t rank = 0; rank < search->present_count; rank++) {
+        PostingList *list = ordered->lists[ordered->count] = &get_lists(search, part)[search->order[rank]];
+        ordered->count += list->stored.count > 0;
+    }
+    ordered->remaining_values[ordered->count] = 0;
+    for (size_t rank = ordered->count; rank--;)
+        ordered->remaining_values[rank] = ordered->remaining_values[rank + 1] + ordered->lists[rank]->max_value;
+}
+
+/* Returns the first rank from which the lists together cannot add `min_score`. */
+static size_t find_last_ranks(const PartLists *lists, float min_score) {
     size_t rank = 0;
-    while (rank < search->present_count && search->remaining_bounds[rank] >= min_score) rank++;
+    while (rank < lists->count && lists->remaining_values[rank] >> SCORE_SHIFT >= min_score) rank++;
     return rank;
 }
 
-/* The lowest value of a possible hit to which the terms before `rank` have been added. */
-static inline uint32_t find_min_value(const Search *search, int32_t min_score, size_t rank) {
-    int32_t score = min_score - search->remaining_bounds[rank];
-    return score > 0 ? (uint32_t)score << SCORE_SHIFT : 1;
+/* Rows that are only in the later lists cannot be hits. If a dense list is needed, its rows are too many to refine
+ * one by one, so all lists that matter are read with it. */
+static size_t count_read_lists(const PartLists *lists, int32_t min_score) {
+    size_t count = find_last_ranks(lists, min_score);
+    bool has_bitmap = false;
+    for (size_t rank = 0; rank < count; rank++) has_bitmap |= lists->lists[rank]->stored.bitmap != NULL;
+    return has_bitmap ? find_last_ranks(lists, MAX_UNREAD_SHARE * min_score) : count;
 }
 
 static void remove_dead_matches(Search *search, RowChunk *chunk) {
-    size_t count = 0, start = chunk->part->scored.header.start;
+    size_t count = 0, start = chunk->part->scored.footer.start;
     for (size_t i = 0; i < chunk->match_count; i++) {
         Match match = chunk->matches[i];
         chunk->matches[count] = match;
-        count += match.row < chunk->stop && is_live(chunk->part->shard, start + match.row);
+        count += is_live(chunk->part->shard, start + match.row);
     }
     search->checked_count += chunk->match_count, search->live_count += chunk->match_count = count;
 }
 
-static void enqueue_matches(Search *search, const RowChunk *chunk, size_t rank) {
+static void enqueue_matches(Search *search, const RowChunk *chunk, uint16_t pending_terms) {
     Buffer *buffer = &search->workspace->queue;
     if (!reserve_bytes(buffer, chunk->match_count * sizeof(Candidate))) return;
     Candidate *queue = (Candidate *)buffer->data;
     size_t size = buffer->size / sizeof *queue;
     for (const Match *match = chunk->matches; match < chunk->matches + chunk->match_count; match++) {
-        Candidate candidate = {match->value, match->row, chunk->part - search->index->parts, 0, rank};
-        int level = (get_bound(search, &candidate) >> LEVEL_SHIFT) % LEVEL_COUNT;
+        Candidate candidate = {match->value, match->row, chunk->part - search->index->parts, 0,
+                               match->value & pending_terms};
+        int level = match->value >> (SCORE_SHIFT + LEVEL_SHIFT);
         candidate.next = search->heads[level], queue[size++] = candidate;
         search->heads[level] = size, search->level_counts[level]++;
         search->top_level = level > search->top_level ? level : search->top_level;
@@ -333,48 +367,48 @@ static void enqueue_matches(Search *search, const RowChunk *chunk, size_t rank) 
 }
 
 /* Enqueues the possible hits among the next rows of a part, and returns the row after them. */
-static uint32_t scan_chunk(Search *search, size_t part_index, uint32_t start) {
+static uint32_t scan_chunk(Search *search, TermPart *part, const PartLists *lists, uint32_t start) {
     RowChunk *chunk = &search->workspace->chunk;
-    TermPart *part = chunk->part = &search->index->parts[part_index];
     int32_t min_score = find_min_score(search, search->dense_bound);
-    size_t essential_count = count_essential_terms(search, min_score), list_count = 0, rank = 0;
-    PostingList *lists[MAX_QUERY_TERMS];
-    const uint32_t *values[MAX_QUERY_TERMS];
-    for (; rank < essential_count; rank++) {
-        lists[list_count] = get_list(search, part_index, rank), values[list_count] = search->workspace->values[rank];
-        list_count += lists[list_count]->count > 0;
-    }
-    if (!list_count) return count_part_rows(part);
+    size_t read_count = count_read_lists(lists, min_score);
+    if (!read_count) return count_part_rows(part);
+    size_t refined_count = find_last_ranks(lists, MAX_DEFERRED_SCORE / search->score_step);
+    refined_count = refined_count > read_count ? refined_count : read_count;
     /* The k-th score rises with the logarithm of the rows scanned, so chunks double. */
-    uint32_t row_count = clamp_value(search->scanned_row_count, FIRST_CHUNK_ROWS, MAX_CHUNK_ROWS);
-    chunk->start = start, chunk->posting_count = 0;
+    uint32_t row_count = (uint32_t)clamp_value(search->scanned_row_count, FIRST_CHUNK_ROWS, MAX_CHUNK_ROWS) & -RANK_INTERVAL;
+    chunk->part = part, chunk->start = start, chunk->min_value = (uint32_t)min_score << SCORE_SHIFT, chunk->read_bytes = 0;
     chunk->stop = count_part_rows(part) - start < row_count ? count_part_rows(part) : start + row_count;
-    collect_matches(chunk, lists, values, list_count, find_min_value(search, min_score, rank));
-    if (2 * search->live_count < search->checked_count) remove_dead_matches(search, chunk);
-    for (; rank < search->deferred_rank && chunk->match_count; rank++)
-        refine_matches(chunk, get_list(search, part_index, rank), search->workspace->values[rank],
-                       find_min_value(search, min_score, rank + 1));
-    if (2 * search->live_count >= search->checked_count) remove_dead_matches(search, chunk);
-    enqueue_matches(search, chunk, rank);
+    collect_matches(chunk, lists->lists, read_count, lists->remaining_values[read_count]);
+    bool is_filtered = 2 * search->live_count < search->checked_count;
+    if (is_filtered) remove_dead_matches(search, chunk);
+    for (size_t rank = 0; rank < refined_count && chunk->match_count; rank++)
+        if (lists->lists[rank]->stored.bitmap) test_matches(chunk, lists->lists[rank]);
+    for (size_t rank = 0; rank < refined_count && chunk->match_count; rank++)
+        if (rank >= read_count || lists->lists[rank]->stored.bitmap) refine_matches(chunk, lists->lists[rank]);
+    if (!is_filtered) remove_dead_matches(search, chunk);
+    enqueue_matches(search, chunk, lists->remaining_values[refined_count]);
 
     float dense_score = estimate_dense_score(search);
-    if (!min_score || count_essential_terms(search, find_min_score(search, dense_score)) < essential_count)
-        search->avoidable_cost += chunk->posting_count * POSTING_COST;
-    search->index->vectors->counters.scanned_count += chunk->posting_count;
+    if (!min_score || find_last_ranks(lists, find_min_score(search, dense_score)) < find_last_ranks(lists, min_score))
+        search->avoidable_cost += chunk->read_bytes * BYTE_COST;
     score_candidates(search, dense_score - EAGER_MARGIN, 4 * search->ranking->limit + GROUP_SIZE);
     return chunk->stop;
 }
 
 static bool scan_postings(Search *search) {
-    for (size_t part = 0; part < search->index->part_count; part++)
-        for (uint32_t start = 0, stop; start < count_part_rows(&search->index->parts[part]); start = stop) {
-            stop = scan_chunk(search, part, start);
+    for (size_t index = 0; index < search->index->part_count; index++) {
+        TermPart *part = &search->index->parts[index];
+        PartLists lists;
+        order_lists(search, index, &lists);
+        for (uint32_t start = 0, stop; start < count_part_rows(part); start = stop) {
+            stop = scan_chunk(search, part, &lists, start);
             search->scanned_row_count += stop - start;
             lower_costly_bound(search);
             if (search->workspace->queue.size > MAX_QUEUE_SIZE * sizeof(Candidate))
                 score_candidates(search, search->dense_bound, SIZE_MAX), clear_queue(search);
             if (!check_progress(search, 0) || search->dense_bound == -INFINITY) return false;
         }
+    }
     return true;
 }
 
@@ -385,7 +419,10 @@ static void score_remaining_rows(Search *search) {
     if (search->dense_limit < ranking->limit && !find_min_score(search, search->dense_bound))
         run_dense_search(search, search->dense_limit ? ranking->limit : limit);
     while (check_progress(search, 0) && search->dense_bound > -INFINITY)
-        if (!lower_costly_bound(search)) return score_candidates(search, search->dense_bound, SIZE_MAX);
+        if (!lower_costly_bound(search)) {
+            score_candidates(search, search->dense_bound, SIZE_MAX);
+            return;
+        }
 }
 
 static float compute_norm(const float *vector, size_t dimension) {

@@ -1,7 +1,7 @@
 /* Hybrid ranking: the inner product plus weighted BM25 (docs/ranking.md). Nothing here needs the GIL. */
 #pragma once
 
-#include "posting_lists.h"
+#include "row_chunk.h"
 #include "vector_search.h"
 
 /* The weights are positive. `dense_limit` is the least number of hits of a vector search for this query. */

@@ -1,4 +1,4 @@
-/* Verified reads of scored postings: dictionary lookups, sequential reads and lookups of rows. Needs no GIL.
+/* Verified random access to scored postings: the dictionary, and single rows of a list. Needs no GIL.
  *
  * Rows are offsets from the start of a part. Every read is in bounds, whatever the content is.
  */
@@ -7,13 +7,9 @@
 #include "ranking.h"
 #include "scored_terms.h"
 
-/* A value holds an integer lexical score above a mask of the matched terms, so one addition updates both. */
-enum { SCORE_SHIFT = MAX_QUERY_TERMS };
-typedef uint32_t TermValues[IMPACT_CODE_COUNT];
-
-enum { MIN_WINDOW_ROWS = 1 << 13, MAX_WINDOW_ROWS = 1 << 16, LOOKUP_BATCH_SIZE = 32 };
-/* A chunk ends with the window in which it reaches this many matches. */
-enum { CHUNK_MATCH_COUNT = 1 << 12 };
+/* A value holds an integer lexical score above a mask of terms, so one addition updates both. A row's value starts as
+ * an upper bound. It includes the `max_value` of each pending list, until that list's own value replaces it. */
+enum { SCORE_SHIFT = MAX_QUERY_TERMS, LOOKUP_BATCH_SIZE = 32 };
 
 /* The scored postings of one term segment. */
 typedef struct {
@@ -24,26 +20,19 @@ typedef struct {
     void *owner;     /* The memoryview, for the bindings. */
 } TermPart;
 
-/* One term's postings in one part. */
+/* What one query term adds to a row, by impact code. */
 typedef struct {
-    const uint32_t *postings;
-    uint32_t count;
+    uint32_t values[IMPACT_CODE_COUNT];
+    uint8_t levels[IMPACT_CODE_COUNT]; /* The scores of `values`, rounded up to 8 bits. */
+} TermScores;
+
+/* One query term's postings in one part. */
+typedef struct {
+    TermList stored;
+    const TermScores *scores;
+    uint32_t max_value;            /* 0 for an empty list. */
     uint32_t next_index, next_row; /* Where the last sequential read stopped. */
 } PostingList;
-
-typedef struct {
-    uint32_t row, value;
-} Match;
-
-/* The rows in [start, stop) of a part that may still be hits. They ascend by window, but not within one. */
-typedef struct {
-    TermPart *part;
-    uint32_t start, stop, window_rows, epoch;
-    size_t match_count, posting_count;
-    Match matches[CHUNK_MATCH_COUNT + 2 * MAX_WINDOW_ROWS];
-    uint32_t sums[MAX_WINDOW_ROWS];  /* Zero between windows. */
-    uint32_t codes[MAX_WINDOW_ROWS]; /* Impact codes below the `epoch` in which they were written. */
-} RowChunk;
 
 typedef struct {
     TermPart *part;
@@ -52,18 +41,44 @@ typedef struct {
 } Lookup;
 
 static inline uint32_t count_part_rows(const TermPart *part) {
-    return part->scored.header.stop - part->scored.header.start;
+    return part->scored.footer.stop - part->scored.footer.start;
 }
 
-/* Sets `lists[part * term_count + term]`. */
+static inline uint32_t get_posting_row(uint32_t posting) { return posting >> IMPACT_BITS; }
+
+static inline void verify_read(TermPart *part, const void *start, const void *stop) {
+    part->is_damaged |= !verify_blocks(&part->blocks, start, stop);
+}
+
+static inline bool has_row(const TermList *list, uint32_t row) { return list->bitmap[row / 64] >> row % 64 & 1; }
+
+static inline size_t count_bits(uint64_t word) {
+#ifdef __x86_64__
+    /* Assembly, because the built-in function is a call in code that is compiled for every x86-64 CPU. */
+    if (__builtin_expect(__builtin_cpu_supports("popcnt"), true)) {
+        __asm__("popcnt %0, %0" : "+r"(word));
+        return word;
+    }
+#endif
+    return __builtin_popcountll(word);
+}
+
+/* Returns the address of the impact code that a row of the part has, or would have, in a dense list. */
+static inline const uint8_t *find_code(const TermList *list, uint32_t row) {
+    enum { WORD_COUNT = RANK_INTERVAL / 64 };
+    const uint64_t *words = list->bitmap + row / RANK_INTERVAL * WORD_COUNT;
+    size_t last = row / 64 % WORD_COUNT;
+    size_t index = list->ranks[row / RANK_INTERVAL] + count_bits(words[last] & ((UINT64_C(1) << row % 64) - 1));
+#pragma GCC unroll 8
+    for (size_t i = 0; i < WORD_COUNT - 1; i++) index += count_bits(words[i] & -(uint64_t)(i < last));
+    return list->codes + (index < list->count ? index : list->count - 1);
+}
+
+/* Sets the stored list of `lists[part * term_count + term]`, and clears the other fields. */
 void find_lists(TermPart *parts, size_t part_count, const QueryTerm *terms, size_t term_count, PostingList *lists);
 
-/* Adds each row's value, if its non-empty list has the row. `count` is at most LOOKUP_BATCH_SIZE. */
-void look_up_rows(const Lookup *lookups, size_t count, const TermValues values);
+/* Returns the index of the first posting from `row` on in a sparse list that is not empty. */
+size_t seek_row(TermPart *part, const TermList *list, uint32_t row);
 
-/* Fills `chunk` with the rows whose sum over `lists` is at least the positive `min_value`. May lower its `stop`. */
-void collect_matches(RowChunk *chunk, PostingList *const *lists, const uint32_t *const *values, size_t list_count,
-                     uint32_t min_value);
-
-/* Adds the values of `list` to the matches of `chunk`, and keeps those that reach `min_value`. */
-void refine_matches(RowChunk *chunk, PostingList *list, const TermValues values, uint32_t min_value);
+/* Replaces the `max_value` of each row's list, which is not empty. `count` is at most LOOKUP_BATCH_SIZE. */
+void look_up_rows(const Lookup *lookups, size_t count);
