@@ -1,5 +1,6 @@
 """Lookups in built and merged segments, against the keys that each row was given."""
 
+import itertools
 import random
 from array import array
 
@@ -22,7 +23,7 @@ VALUES = ["O'Dwyer", "odwyer", "1,250.00", "EUR950", "EUR 950", "4417 1234", "44
 
 def create_segments(documents, liveness, is_merged):
     bounds, segments = [0, 1, 70, 2_500, 2_500, len(documents)], []
-    for start, stop in zip(bounds, bounds[1:], strict=False):
+    for start, stop in itertools.pairwise(bounds):
         rows = tuple(row for row in range(start, stop) if row % 7 or liveness[row // 8] >> row % 8 & 1)
         records = tuple(msgspec.msgpack.encode(documents[row]) for row in rows)
         segments.append(

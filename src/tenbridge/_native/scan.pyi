@@ -1,7 +1,5 @@
 """Vector scans. Arrays must be C-contiguous; inconsistent sizes raise ValueError."""
 
-import mmap
-
 import numpy as np
 from numpy.typing import NDArray
 
@@ -90,7 +88,7 @@ def compute_checksums(vectors: NDArray[np.float16], row_size: int, rows: NDArray
 def compute_block_checksums(content: memoryview, first_block: int, /) -> bytes:
     """Return one uint32 per block (`checksums.h`)."""
 
-def add_guard(mapping: mmap.mmap, /) -> int:
+def add_guard(mapping: memoryview, /) -> int:
     """Make unreadable parts of a read-only `mapping` read as zeros. Return the slot for `remove_guard`."""
 
 def remove_guard(slot: int, /) -> None: ...
