@@ -9,7 +9,7 @@ import sys
 import tempfile
 import time
 from collections.abc import Sequence
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -159,7 +159,9 @@ def main() -> None:
     directory, terms_name, segments_name, process_count = sys.argv[1:]
     requests, replies = sys.stdin.buffer, sys.stdout.buffer
     sys.stdout = sys.stderr
-    build_missing_indexes(Path(directory), terms_name, segments_name, int(process_count))
+    # Memory that a build leaves allocated would distort `measure_bytes`.
+    with ProcessPoolExecutor(1) as pool:
+        pool.submit(build_missing_indexes, Path(directory), terms_name, segments_name, int(process_count)).result()
     site = OpenSite(Path(directory), terms_name, segments_name)
     while requests.peek(1):
         method, arguments = pickle.load(requests)
