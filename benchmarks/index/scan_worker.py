@@ -161,7 +161,9 @@ def main() -> None:
     sys.stdout = sys.stderr
     # Memory that a build leaves allocated would distort `measure_bytes`.
     with ProcessPoolExecutor(1) as pool:
-        pool.submit(build_missing_indexes, Path(directory), terms_name, segments_name, int(process_count)).result()
+        pool.submit(
+            build_missing_indexes, Path(directory), terms_name, segments_name, int(process_count)
+        ).result()
     site = OpenSite(Path(directory), terms_name, segments_name)
     while requests.peek(1):
         method, arguments = pickle.load(requests)

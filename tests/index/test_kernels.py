@@ -17,8 +17,8 @@ def create_codebook(list_count, dimension):
     return Codebook(0.3 * create_vectors(1, dimension, 4)[0], create_vectors(list_count, dimension, 1))
 
 
-def create_segment_view(codebook, row_count, probe_margin, error_margin, arrays):
-    effort = Effort(probe_margin, error_margin, score_ratio=1, spread=1)
+def create_segment_view(codebook, row_count, log_list_count, error_margin, arrays):
+    effort = Effort(log_list_count, error_margin=error_margin)
     return scan.SegmentView(
         codebook.dimension, {0: row_count}, effort, codebook.mean, codebook.groups, *arrays
     )
@@ -97,21 +97,28 @@ def test_weights_solve_the_least_squares_problem(dimension, lists_per_vector):
 
 @pytest.mark.parametrize("dimension", DIMENSIONS)
 @pytest.mark.parametrize("query_count", [1, 7, 35])
-def test_scan_reads_the_lists_whose_reference_score_reaches_the_limit(dimension, query_count):
-    """A first segment fixes the threshold at zero, so the limit is `-probe_margin`."""
-    count, limit, tolerance = 1500, 0.5 / np.sqrt(dimension), 0.002 + 0.03 / np.sqrt(dimension)
+@pytest.mark.parametrize("reference_exponent", [0, 2])
+def test_scan_reads_the_required_number_of_best_lists(dimension, query_count, reference_exponent):
+    """A first segment fixes the threshold at zero, which counts as 0.001."""
+    count, tolerance = 1500, 0.004 + 0.06 / np.sqrt(dimension)
     codebook = Codebook(np.zeros(dimension, np.float32), create_vectors(304, dimension, 1))
     vectors, queries = (
         create_vectors(count, dimension, 2).astype(np.float16),
         create_vectors(query_count, dimension, 3),
     )
     arrays = encode_postings(codebook, vectors, codebook.assign_lists(vectors, 2).lists)
-    effort = Effort(-limit, error_margin=0, score_ratio=0, spread=1)
+    scores, sizes = queries @ codebook.centroids.T, np.diff(arrays[0])
+    ordered = -np.sort(-scores)
+    factors = ordered[:, 2] ** reference_exponent
+    effort = Effort(np.log(0.1 / factors.max()), -1, reference_exponent, reference_rank=3)
     segment = scan.SegmentView(dimension, {0: count}, effort, codebook.mean, codebook.groups, *arrays)
     scanned_count, _ = count_work_after_first_hit(segment, np.zeros((count, dimension), np.float16), queries)
-    scores, sizes = queries @ codebook.centroids.T, np.diff(arrays[0])
-    assert np.sum((scores >= limit + tolerance) * sizes) <= scanned_count
-    assert scanned_count <= np.sum((scores >= limit - tolerance) * sizes)
+    list_counts = 100 * factors / factors.max()
+    high, low = (
+        ordered[np.arange(query_count), (share * list_counts).astype(int), None] for share in (0.95, 1.1)
+    )
+    assert np.sum((scores >= high + tolerance) * sizes) <= scanned_count
+    assert scanned_count <= np.sum((scores >= np.minimum(low, ordered[:, :1] - 0.06) - tolerance) * sizes)
 
 
 @pytest.mark.parametrize("dimension", DIMENSIONS)
@@ -167,7 +174,7 @@ def test_ties_beyond_the_queue_capacity_are_all_reranked():
     query = create_vectors(1, 8, 2)
     vectors = np.repeat(query, count, axis=0).astype(np.float16)
     arrays = encode_postings(codebook, vectors, codebook.assign_lists(vectors, 2).lists)
-    segment = create_segment_view(codebook, count, 0.5, 2, arrays)
+    segment = create_segment_view(codebook, count, 2, 2, arrays)
     shard = create_shard_view(vectors, [f"{count - row:05}" for row in range(count)])
     block, _, _ = scan.search((shard,), (segment,), query, 8, (3,))
     assert list_hit_rows(block) == [(0, count - 1), (0, count - 2), (0, count - 3)]
@@ -183,9 +190,7 @@ def test_inconsistent_arrays_are_refused():
     with pytest.raises(ValueError, match="weights has size=12"):
         scan.assign_lists(*arguments, np.zeros(4, np.uint32), np.zeros(3, np.float32))
     with pytest.raises(ValueError, match="mean has size=28"):
-        scan.SegmentView(
-            8, {0: 4}, Effort(0, 0, 0, 1), codebook.mean[:7], codebook.groups, offsets, blocks, rows
-        )
+        scan.SegmentView(8, {0: 4}, Effort(0), codebook.mean[:7], codebook.groups, offsets, blocks, rows)
     with pytest.raises(ValueError, match="out of range"):
         scan.write_postings(
             8,

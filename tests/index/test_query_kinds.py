@@ -85,15 +85,18 @@ def test_rare_topics_get_their_own_centroids():
     assert codebook.assign_lists(topics.astype(np.float16), 1).weights.min() > 0.7
 
 
-def test_segment_without_group_limits_is_searched_after_a_restart(tmp_path):
+@pytest.mark.parametrize("group_limits", [(), (((0.3, 0.1),),)])
+def test_segment_of_the_first_format_is_searched(tmp_path, monkeypatch, group_limits):
     node = IndexedShards(tmp_path, DIMENSION)
-    node.add_vectors(create_common_vectors(6000, 2))
+    node.add_vectors(create_common_vectors(COMMON_ROW_COUNT, 2))
     node.run_jobs(SAMPLE_QUERIES)
     path = get_segment_path(tmp_path, 0)
     segment = open_segment(path)
     path.unlink()
-    with path.open("wb") as file:
-        write_segment(file, replace(segment.header, effort=segment.header.effort[:4]), segment.arrays)
+    with path.open("wb") as file, monkeypatch.context() as patch:
+        patch.setattr("tenbridge.index.segment._FORMAT_VERSION", 1)
+        write_segment(file, replace(segment.header, effort=(0.06, 0.7, 1, 1, *group_limits)), segment.arrays)
     node.reopen_index()
     assert node.uses_segments()
-    assert node.measure_recall(create_common_vectors(200, 4)) >= 0.95
+    for create_queries in (create_common_vectors, create_absent_topic_vectors):
+        assert node.measure_recall(create_queries(200, 4)) >= 0.95

@@ -76,7 +76,7 @@ def test_copy_of_the_query_is_found_at_the_lowest_effort(tmp_path, instruction_s
     node.run_jobs()
     segment = open_segment(get_segment_path(tmp_path, 0))
     # The passes then scan only the list with the best score.
-    header = replace(segment.header, effort=segment.header.effort._replace(probe_margin=-1e6))
+    header = replace(segment.header, effort=segment.header.effort._replace(log_list_count=-1e6))
     scan = node.index.prepare_scan(node.get_snapshots(), exact=True)
     scan = scan._replace(segments=(create_segment(header, segment.arrays).view,))
     limits = (1,) * 400

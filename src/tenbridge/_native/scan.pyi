@@ -23,7 +23,7 @@ class SegmentView:
         self,
         dimension: int,
         stops: dict[int, int],
-        effort: tuple[float, float, float, float, tuple[tuple[float, float], ...]],
+        effort: tuple[float, float, float, float, int, float],
         mean: NDArray[np.float32],
         codebook: NDArray[np.uint8],
         offsets: NDArray[np.uint32],

@@ -1,11 +1,14 @@
 """Finds the least search effort at which a new segment reaches the recall target against exact search.
 
-A mean over all queries would let those on common topics compensate for those on rare ones. So groups of
-queries must also reach the target separately, each with a probe limit for its range of k-th scores.
+The number of lists to probe is a product of powers of a query's k-th score and of one of its best centroid
+scores. The exponents are fitted to the positions of the exact hits' lists; real searches then set the factor.
+A mean over all queries would let those on common topics compensate for those on rare ones, so each group of
+queries must reach the target by itself.
 """
 
-from collections.abc import Callable, Iterator
-from functools import partial
+import math
+from collections.abc import Callable, Sequence
+from itertools import product
 from typing import NamedTuple
 
 import numpy as np
@@ -13,11 +16,13 @@ from numpy.typing import NDArray
 
 from tenbridge._native import scan
 from tenbridge.index.codebook import Codebook
-from tenbridge.index.hits import select_hits
-from tenbridge.index.segment import Effort, GroupLimit
+from tenbridge.index.hits import list_hit_rows, select_hits, split_hit_block
+from tenbridge.index.segment import Effort
 
 _MIN_QUERY_COUNT, _MAX_QUERY_COUNT = 256, 512
 CALIBRATED_RANK = 10
+# Stands for large k, filters and deletes, which all lower the k-th score.
+_DEEP_RANK = 100
 _TIE_TOLERANCE = 1e-6
 # The shares of the misses that the recall target allows, which calibration accepts on real and on
 # synthetic queries, after adding the sampling error. The rest covers queries of another style.
@@ -36,10 +41,17 @@ _DOCUMENTS_PER_OUTLIER, _MIN_OUTLIER_COUNT = 100, 32
 _OUTLIER_NOISE_NORM = 0.5
 # The code's error has a standard deviation of about 0.6 in these units.
 _ERROR_MARGINS = (0.7, 0.85, 1.05, 1.5, 2.2, 4.0)
-# Well separated clusters need no margin at CALIBRATED_RANK, but they do under filters and for large k.
-_MIN_PROBE_MARGIN, _FIRST_PROBE_MARGIN, _MAX_PROBE_MARGIN = 0.06, 0.18, 1.0
-_PROBE_MARGIN_STEP, _PROBE_MARGIN_TOLERANCE = 0.04, 0.006
-_EXHAUSTIVE = Effort(probe_margin=1e6, error_margin=1e6, score_ratio=0, spread=1)
+# Calibration sees no k-th score as low as a filter can cause, so the lists must grow steeply as it falls.
+_THRESHOLD_EXPONENTS = (-4, -5, -6.5, -9)
+# The sum of the two exponents says how the lists grow if both scores fall together.
+_EXPONENT_SUMS = (0, -1, -2, -3, -4, -5)
+# A k-th score above this quantile of the samples', relative to the reference score, saves no further lists.
+_MAX_RATIO_QUANTILE = 0.6
+# Equals that of `segment_search.c`.
+_MIN_SCORE = 1e-3
+# In the logarithm of the number of lists. Beyond the maximum, the codes' errors cause the misses.
+_FIRST_LIST_STEP, _MAX_LIST_INCREASE = 0.1, 1.6
+_EXHAUSTIVE = Effort(log_list_count=1e6, error_margin=1e6)
 
 # Approximate costs with cold caches and in small batches, in seconds per vector component.
 SECONDS_PER_EXACT_COMPONENT = 1e-10
@@ -54,22 +66,27 @@ class Calibration(NamedTuple):
 
 
 class _QueryGroup(NamedTuple):
-    queries: NDArray[np.float32]
-    # Each query's exact score at CALIBRATED_RANK.
-    last_scores: NDArray[np.float64]
+    """These queries, searched with `limit`, may miss `miss_share` of the hits that the target allows."""
+
+    indexes: NDArray[np.intp]
+    limit: int
     miss_share: float
 
-    def select_queries(self, indexes: NDArray[np.intp]) -> "_QueryGroup":
-        return _QueryGroup(self.queries[indexes], self.last_scores[indexes], self.miss_share)
+    def compute_required_recall(self, recall_target: float) -> float:
+        return 1 - self.miss_share * (1 - recall_target)
 
 
 class Calibrator:
-    """`shards` must expose exactly the segment's rows; `documents` is a sample of their vectors."""
+    """`shards` must expose exactly the segment's rows; `documents` is a sample of their vectors.
+
+    `get_lists` returns the two lists of each (shard, row).
+    """
 
     def __init__(
         self,
         shards: tuple[scan.ShardView, ...],
         create_view: Callable[[Effort], scan.SegmentView],
+        get_lists: Callable[[NDArray[np.int64]], NDArray[np.uint32]],
         codebook: Codebook,
         documents: NDArray[np.float16],
         sample_queries: NDArray[np.float32],
@@ -81,119 +98,139 @@ class Calibrator:
         samples = sample_queries.reshape(-1, codebook.dimension)
         samples = random.permutation(samples[samples.any(axis=1)])[:_MAX_QUERY_COUNT]
         synthetic = _synthesize_queries(documents, max(_MIN_QUERY_COUNT - len(samples), 0), random)
-        miss_share = np.average(
-            [_SAMPLE_MISS_SHARE, _SYNTHETIC_MISS_SHARE], weights=[len(samples), len(synthetic)]
+        miss_share = float(
+            np.average([_SAMPLE_MISS_SHARE, _SYNTHETIC_MISS_SHARE], weights=[len(samples), len(synthetic)])
         )
-        self._samples = self._create_group(np.concatenate([samples, synthetic]), float(miss_share))
         documents = random.permutation(documents)
-        squared_distances = np.sum((documents[:1024] - codebook.mean) ** 2, axis=1)
-        self._spread = max(float(np.sqrt(squared_distances.mean())), 1e-3)
-        # Queries are not centered, but the assignment subtracts the mean.
-        shifted_queries = (self._samples.queries + codebook.mean).astype(np.float16)
-        best_scores = codebook.assign_lists(shifted_queries, 1).weights[:, 0]
-        last_scores = self._scale_last_scores(self._samples)
-        self._score_ratio = float(np.median(last_scores / np.maximum(best_scores, 1e-3)))
-
-        order = np.argsort(last_scores)
-        self._groups = list(map(self._samples.select_queries, np.array_split(order, _SAMPLE_GROUP_COUNT)))
+        spread = max(float(np.sqrt(np.sum((documents[:1024] - codebook.mean) ** 2, axis=1).mean())), 1e-3)
         noise = _normalize_rows(random.standard_normal((_SYNTHETIC_GROUP_SIZE, codebook.dimension)))
         outliers = np.resize(_find_outliers(codebook, documents), noise.shape)
-        for queries in (noise, _normalize_rows(outliers + _OUTLIER_NOISE_NORM * self._spread * noise)):
-            self._groups.append(self._create_group(queries, _SYNTHETIC_GROUP_MISS_SHARE))
+        queries = np.concatenate([samples, synthetic, noise, outliers + _OUTLIER_NOISE_NORM * spread * noise])
+        self._queries = _normalize_rows(queries).astype(np.float32)
+        self._sample_count = len(samples) + len(synthetic)
+
+        limits = (_DEEP_RANK,) * len(queries)
+        block = scan.search(shards, (), self._queries, codebook.dimension, limits)[0]
+        self._exact_scores = _read_scores(block, limits)
+        hit_rows = np.array(list(map(list_hit_rows, split_hit_block(block))))
+        self._reference_rank = math.ceil(math.sqrt(codebook.list_count) / 8)
+        self._reference_scores, self._hit_ranks = self._rank_lists(
+            get_lists(hit_rows.reshape(-1, 2)).reshape(len(queries), -1, 2)
+        )
+        ratios = (self._get_thresholds(CALIBRATED_RANK) / self._reference_scores)[: self._sample_count]
+        self._max_score_ratio = float(np.quantile(ratios, _MAX_RATIO_QUANTILE))
+
+        indexes = np.arange(len(queries))
+        order = np.argsort(self._get_thresholds(CALIBRATED_RANK)[: self._sample_count])
+        self._groups = [
+            *(
+                _QueryGroup(each, CALIBRATED_RANK, miss_share)
+                for each in np.array_split(order, _SAMPLE_GROUP_COUNT)
+            ),
+            *(
+                _QueryGroup(each, CALIBRATED_RANK, _SYNTHETIC_GROUP_MISS_SHARE)
+                for each in np.split(indexes[self._sample_count :], 2)
+            ),
+            _QueryGroup(indexes[:: len(indexes) // _SYNTHETIC_GROUP_SIZE], _DEEP_RANK, miss_share),
+        ]
 
     def choose_effort(self, recall_target: float) -> Calibration:
-        """Without a solution, the segment reranks every row."""
-        for effort in self._iterate_base_efforts(recall_target):
-            if complete_effort := self._add_group_limits(effort, recall_target):
-                break
-        else:
-            complete_effort = _EXHAUSTIVE
-        return Calibration(complete_effort, self._measure_effort(self._samples, complete_effort)[1])
-
-    def _iterate_base_efforts(self, recall_target: float) -> Iterator[Effort]:
-        """Yield the samples' cheapest trade of rerank depth against probed lists, and then deeper reranks."""
+        """Take the cheapest trade of reranks against lists. Without one, the segment reranks every row."""
+        effort = self._fit_exponents(recall_target)
         best: Calibration | None = None
         for error_margin in _ERROR_MARGINS:
-            create_effort = partial(
-                Effort, error_margin=error_margin, score_ratio=self._score_ratio, spread=self._spread
-            )
-            first_margin = best.effort.probe_margin if best else _FIRST_PROBE_MARGIN
-            calibration = self._find_probe_margin(
-                self._samples, create_effort, recall_target, _MIN_PROBE_MARGIN, first_margin
-            )
+            calibration = self._add_lists(effort._replace(error_margin=error_margin), recall_target)
             if best and (not calibration or calibration.search_seconds >= best.search_seconds):
                 break
             best = calibration
-        if best:
-            for error_margin in _ERROR_MARGINS[_ERROR_MARGINS.index(best.effort.error_margin) :]:
-                yield best.effort._replace(error_margin=error_margin)
+        return best or Calibration(_EXHAUSTIVE, self._estimate_seconds(_EXHAUSTIVE))
 
-    def _add_group_limits(self, effort: Effort, recall_target: float) -> Effort | None:
-        """Begin with the lowest scores, whose margins also help the hardest queries of later groups."""
-        scores = [float(np.median(self._scale_last_scores(group))) for group in self._groups]
-        for index in np.argsort(scores):
-            create_effort = partial(_add_group_limit, effort, scores[index])
-            calibration = self._find_probe_margin(
-                self._groups[index], create_effort, recall_target, effort.probe_margin, effort.probe_margin
+    def _rank_lists(self, hit_lists: NDArray[np.uint32]) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
+        """Return each query's reference score, and for each hit how many lists a search needs to reach it."""
+        centroids = self._codebook.centroids.astype(np.float32)
+        reference_scores, hit_ranks = np.empty(len(hit_lists)), np.empty(hit_lists.shape[:2])
+        for start in range(0, len(hit_lists), _SYNTHETIC_GROUP_SIZE):
+            chunk = -self._queries[start : start + _SYNTHETIC_GROUP_SIZE] @ centroids.T
+            for index, (losses, ordered) in enumerate(zip(chunk, np.sort(chunk), strict=True), start):
+                reference_scores[index] = max(-ordered[self._reference_rank - 1], _MIN_SCORE)
+                hit_ranks[index] = 1 + ordered.searchsorted(losses[hit_lists[index]].min(axis=1))
+        return reference_scores, hit_ranks
+
+    def _get_thresholds(self, limit: int) -> NDArray[np.float64]:
+        return np.maximum(
+            self._exact_scores[:, :limit][:, -1] - self._queries @ self._codebook.mean, _MIN_SCORE
+        )
+
+    def _fit_exponents(self, recall_target: float) -> Effort:
+        """Return the effort with the samples' fewest lists that would suffice if the codes had no error."""
+        log_references, log_ranks = np.log(self._reference_scores), np.log(self._hit_ranks)
+        max_thresholds = np.maximum(self._max_score_ratio * self._reference_scores, _MIN_SCORE)
+        log_thresholds = {
+            limit: np.log(np.minimum(self._get_thresholds(limit), max_thresholds))
+            for limit in (CALIBRATED_RANK, _DEEP_RANK)
+        }
+        options = []
+        for exponent, exponent_sum in product(_THRESHOLD_EXPONENTS, _EXPONENT_SUMS):
+            log_counts = {
+                limit: exponent * values + (exponent_sum - exponent) * log_references
+                for limit, values in log_thresholds.items()
+            }
+            log_factor = max(
+                _find_quantile(
+                    log_ranks[group.indexes, : group.limit] - log_counts[group.limit][group.indexes, None],
+                    group.compute_required_recall(recall_target),
+                )
+                for group in self._groups
             )
-            if not calibration:
-                return None
-            effort = calibration.effort
-        return effort
+            sample_counts = log_factor + log_counts[CALIBRATED_RANK][: self._sample_count]
+            mean_count = np.exp(np.minimum(sample_counts, math.log(self._codebook.list_count))).mean()
+            options.append((mean_count, log_factor, exponent, exponent_sum - exponent))
+        return Effort(*min(options)[1:], self._max_score_ratio, self._reference_rank)
 
-    def _find_probe_margin(
-        self,
-        group: _QueryGroup,
-        create_effort: Callable[[float], Effort],
-        recall_target: float,
-        min_margin: float,
-        first_margin: float,
-    ) -> Calibration | None:
-        """Move away from `first_margin` in doubling steps until the solution is bracketed, then bisect."""
-        required_recall = 1 - group.miss_share * (1 - recall_target)
-        low, high = min_margin, _MAX_PROBE_MARGIN
-        margin, step, calibration = first_margin, _PROBE_MARGIN_STEP, None
-        while True:
-            effort = create_effort(margin)
-            recall, seconds = self._measure_effort(group, effort)
-            if recall >= required_recall:
-                high, calibration = margin, Calibration(effort, seconds)
-                margin = max(margin - step, (low + high) / 2)
-            else:
-                low = margin
-                margin = min(margin + step, (low + high) / 2)
-            if high - low <= (_PROBE_MARGIN_TOLERANCE if calibration else _MAX_PROBE_MARGIN / 2):
-                return calibration
-            step *= 2
+    def _add_lists(self, effort: Effort, recall_target: float) -> Calibration | None:
+        """Raise the number of lists until every group reaches the target. More lists never lower a recall."""
+        first_value = effort.log_list_count
+        for group in self._groups:
+            step = _FIRST_LIST_STEP
+            while self._measure_recall(group, effort) < group.compute_required_recall(recall_target):
+                effort = effort._replace(log_list_count=effort.log_list_count + step)
+                step *= 1.5
+                if effort.log_list_count > first_value + _MAX_LIST_INCREASE:
+                    return None
+        return Calibration(effort, self._estimate_seconds(effort))
 
-    def _measure_effort(self, group: _QueryGroup, effort: Effort) -> tuple[float, float]:
-        """Return a lower confidence bound of the recall, and the estimated seconds per query."""
-        scores, seconds = self._run_queries(group.queries, (self._create_view(effort),))
-        recalls = np.mean(scores >= group.last_scores[:, None] - _TIE_TOLERANCE, axis=1)
-        return float(recalls.mean() - _STANDARD_ERROR_COUNT * recalls.std() / np.sqrt(len(recalls))), seconds
+    def _measure_recall(self, group: _QueryGroup, effort: Effort) -> float:
+        """Return a lower confidence bound."""
+        limits = (group.limit,) * len(group.indexes)
+        scores = _read_scores(self._run_queries(self._queries[group.indexes], limits, effort)[0], limits)
+        last_scores = self._exact_scores[group.indexes, : group.limit][:, -1:]
+        recalls = np.mean(scores >= last_scores - _TIE_TOLERANCE, axis=1)
+        return float(recalls.mean() - _STANDARD_ERROR_COUNT * recalls.std() / np.sqrt(len(recalls)))
 
-    def _create_group(self, queries: NDArray[np.floating], miss_share: float) -> _QueryGroup:
-        vectors = queries.astype(np.float32)
-        return _QueryGroup(vectors, self._run_queries(vectors, ())[0][:, -1], miss_share)
-
-    def _scale_last_scores(self, group: _QueryGroup) -> NDArray[np.float64]:
-        """Return the last scores in the units of centroid scores."""
-        return (group.last_scores - group.queries @ self._codebook.mean) / self._spread
-
-    def _run_queries(
-        self, queries: NDArray[np.float32], segments: tuple[scan.SegmentView, ...]
-    ) -> tuple[NDArray[np.float64], float]:
-        limits, dimension = (CALIBRATED_RANK,) * len(queries), self._codebook.dimension
-        block, scanned_count, reranked_count = scan.search(self._shards, segments, queries, dimension, limits)
-        scores = np.array([[score for _, _, score in hits] for hits in select_hits([block], limits)])
+    def _estimate_seconds(self, effort: Effort) -> float:
+        queries = self._queries[: self._sample_count : self._sample_count // _SYNTHETIC_GROUP_SIZE].copy()
+        _, scanned_count, reranked_count = self._run_queries(
+            queries, (CALIBRATED_RANK,) * len(queries), effort
+        )
         seconds_per_component = (
             scanned_count * _SECONDS_PER_SCANNED_COMPONENT + reranked_count * _SECONDS_PER_RERANKED_COMPONENT
-        ) / len(limits) + self._codebook.list_count * _SECONDS_PER_CENTROID_COMPONENT
-        return scores, seconds_per_component * dimension
+        ) / len(queries) + self._codebook.list_count * _SECONDS_PER_CENTROID_COMPONENT
+        return float(seconds_per_component * self._codebook.dimension)
+
+    def _run_queries(
+        self, queries: NDArray[np.float32], limits: tuple[int, ...], effort: Effort
+    ) -> tuple[bytes, int, int]:
+        segments = (self._create_view(effort),)
+        return scan.search(self._shards, segments, queries, self._codebook.dimension, limits)
 
 
-def _add_group_limit(effort: Effort, last_score: float, margin: float) -> Effort:
-    return effort._replace(group_limits=(*effort.group_limits, GroupLimit(last_score, last_score - margin)))
+def _read_scores(block: bytes, limits: Sequence[int]) -> NDArray[np.float64]:
+    return np.array([[score for _, _, score in hits] for hits in select_hits([block], limits)])
+
+
+def _find_quantile(values: NDArray[np.float64], share: float) -> float:
+    rank = max(math.ceil(share * values.size), 1) - 1
+    return float(np.partition(values.ravel(), rank)[rank])
 
 
 def _find_outliers(codebook: Codebook, documents: NDArray[np.float16]) -> NDArray[np.float16]:
@@ -205,7 +242,7 @@ def _find_outliers(codebook: Codebook, documents: NDArray[np.float16]) -> NDArra
 
 def _normalize_rows(vectors: NDArray[np.float64]) -> NDArray[np.float64]:
     norms: NDArray[np.float64] = np.linalg.norm(vectors, axis=1, keepdims=True)
-    return vectors / norms
+    return vectors / np.maximum(norms, 1e-30)
 
 
 def _synthesize_queries(

@@ -30,7 +30,7 @@ from tenbridge.index.segment import (
 _CHUNK_ROWS = 1 << 16
 _LISTS_PER_VECTOR = 2
 _FACTOR_BYTES = 2
-_UNCALIBRATED = Calibration(Effort(0, 0, 0, 1), 0)
+_UNCALIBRATED = Calibration(Effort(0), 0)
 
 
 class ShardRange(msgspec.Struct, frozen=True):
@@ -86,6 +86,12 @@ class _ShardRows:
             rows = self.rows[start : start + _CHUNK_ROWS]
             yield rows, self.read_vectors(rows)
 
+    def assign_lists(self, codebook: Codebook) -> NDArray[np.uint32]:
+        chunks = [
+            codebook.assign_lists(vectors, _LISTS_PER_VECTOR).lists for _, vectors in self.iterate_chunks()
+        ]
+        return np.concatenate([np.empty((0, _LISTS_PER_VECTOR), np.uint32), *chunks])
+
     def create_view(self) -> scan.ShardView:
         """Return a view of exactly these rows. Calibration compares scores only, so the ids are empty."""
         row_count = min(self._range.stop, len(self.vectors))
@@ -117,7 +123,10 @@ def _build_segment(
     list_count = choose_list_count(row_count)
     documents = _sample_vectors(shards, list_count * TRAINING_ROWS_PER_LIST, random)
     codebook = train_codebook(documents, list_count, random)
-    arrays = _build_lists(shards, codebook)
+    assignments = {
+        item.shard: shard.assign_lists(codebook) for item, shard in zip(job.ranges, shards, strict=True)
+    }
+    arrays = _build_lists(shards, list(assignments.values()), codebook)
 
     def create_header(calibration: Calibration) -> SegmentHeader:
         return SegmentHeader(
@@ -134,10 +143,17 @@ def _build_segment(
     def create_view(effort: Effort) -> scan.SegmentView:
         return create_segment(create_header(Calibration(effort, 0)), arrays).view
 
+    def get_lists(shard_rows: NDArray[np.int64]) -> NDArray[np.uint32]:
+        lists = np.empty((len(shard_rows), _LISTS_PER_VECTOR), np.uint32)
+        for (number, shard_lists), shard in zip(assignments.items(), shards, strict=True):
+            is_selected = shard_rows[:, 0] == number
+            lists[is_selected] = shard_lists[shard.rows.searchsorted(shard_rows[is_selected, 1])]
+        return lists
+
     calibration = _UNCALIBRATED
     if row_count:
         views = tuple(shard.create_view() for shard in shards)
-        calibrator = Calibrator(views, create_view, codebook, documents, sample_queries, random)
+        calibrator = Calibrator(views, create_view, get_lists, codebook, documents, sample_queries, random)
         calibration = calibrator.choose_effort(job.recall_target)
     return create_header(calibration), arrays
 
@@ -155,14 +171,13 @@ def _sample_vectors(
     return np.concatenate(samples)
 
 
-def _build_lists(shards: Sequence[_ShardRows], codebook: Codebook) -> SegmentArrays:
+def _build_lists(
+    shards: Sequence[_ShardRows], assignments: Sequence[NDArray[np.uint32]], codebook: Codebook
+) -> SegmentArrays:
     """Sort the postings by list, then shard, then row: count them first, then write each in its position."""
-    counts = np.zeros((codebook.list_count, len(shards)), np.int64)
-    assignments = []
-    for index, shard in enumerate(shards):
-        for _, vectors in shard.iterate_chunks():
-            assignments.append(codebook.assign_lists(vectors, _LISTS_PER_VECTOR).lists)
-            counts[:, index] += np.bincount(assignments[-1].ravel(), minlength=codebook.list_count)
+    counts = np.stack(
+        [np.bincount(lists.ravel(), minlength=codebook.list_count) for lists in assignments], axis=1
+    )
     offsets = np.concatenate([[0], np.cumsum(counts)]).astype(np.uint32)
 
     posting_count = int(offsets[-1])
@@ -171,7 +186,12 @@ def _build_lists(shards: Sequence[_ShardRows], codebook: Codebook) -> SegmentArr
     posting_rows = np.zeros(posting_count, np.uint32)
     cursors = offsets[: -1 : len(shards)].copy()
     chunks = (chunk for shard in shards for chunk in shard.iterate_chunks())
-    for (rows, vectors), lists in zip(chunks, assignments, strict=True):
+    list_chunks = (
+        lists[start : start + _CHUNK_ROWS]
+        for lists in assignments
+        for start in range(0, len(lists), _CHUNK_ROWS)
+    )
+    for (rows, vectors), lists in zip(chunks, list_chunks, strict=True):
         scan.write_postings(
             codebook.dimension,
             codebook.mean,

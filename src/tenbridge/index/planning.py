@@ -17,6 +17,7 @@ _ROWS_PER_TAIL_ROW = 4096
 class SegmentUsage(NamedTuple):
     stored_count: int
     live_count: int
+    is_outdated: bool = False
 
 
 def compute_tail_limit(live_count: int) -> int:
@@ -27,7 +28,9 @@ def compute_tail_limit(live_count: int) -> int:
 def choose_rebuild_level(segments: Sequence[SegmentUsage], tail_count: int, purge: bool) -> int | None:
     """Return the level L such that one new segment should replace `segments[L:]` and the tail, or None."""
     max_dead_share = 0 if purge else _MAX_DEAD_SHARE
-    is_stale = [stored - live > max_dead_share * stored for stored, live in segments]
+    is_stale = [
+        is_outdated or stored - live > max_dead_share * stored for stored, live, is_outdated in segments
+    ]
     live_count = tail_count + sum(segment.live_count for segment in segments)
     if not any(is_stale) and tail_count < compute_tail_limit(live_count):
         return None

@@ -3,12 +3,13 @@
 A file holds a CRC-32 of the rest, the header's length, the msgpack header, and five aligned arrays.
 """
 
+import math
 import os
 import struct
 import zlib
 from dataclasses import dataclass
 from pathlib import Path
-from typing import BinaryIO, NamedTuple
+from typing import Any, BinaryIO, NamedTuple
 
 import msgspec
 import numpy as np
@@ -19,27 +20,23 @@ from tenbridge.errors import CorruptionError
 from tenbridge.files import write_incrementally
 from tenbridge.index.mapping import read_file
 
-_FORMAT_VERSION = 1
+_FORMAT_VERSION = 2
 _PREFIX = struct.Struct("<II")
 _CHECKSUM_BYTES = 4
 _ALIGNMENT = 64
-
-
-class GroupLimit(NamedTuple):
-    """The lowest centroid score to probe while the scaled k-th score is at most `last_score`."""
-
-    last_score: float
-    probe_limit: float
+# The cost model of format 1, and the multiple of its mean cost that its hardest queries needed.
+_FORMAT_1_SECONDS_PER_COMPONENT, _FORMAT_1_COST_FACTOR = 1.2e-11, 10
 
 
 class Effort(NamedTuple):
     """How much of a segment a search reads. docs/index.md defines the rules that use these values."""
 
-    probe_margin: float
-    error_margin: float
-    score_ratio: float
-    spread: float
-    group_limits: tuple[GroupLimit, ...] = ()
+    log_list_count: float
+    threshold_exponent: float = 0
+    reference_exponent: float = 0
+    max_score_ratio: float = 1
+    reference_rank: int = 1
+    error_margin: float = 0
 
 
 class SegmentHeader(msgspec.Struct, frozen=True):
@@ -51,6 +48,8 @@ class SegmentHeader(msgspec.Struct, frozen=True):
     stored_counts: dict[int, int]
     effort: Effort
     search_seconds: float
+    # The effort was converted from format 1, with a wide reserve. A new build is cheaper to search.
+    is_outdated: bool = False
 
 
 class SegmentArrays(NamedTuple):
@@ -97,18 +96,34 @@ def open_segment(path: Path) -> Segment:
         if zlib.crc32(content[_CHECKSUM_BYTES:].data) != checksum:
             raise ValueError("the checksum does not match")
         offset = _PREFIX.size + header_size
-        version, header, sizes = msgspec.msgpack.decode(
-            content[_PREFIX.size : offset].data, type=tuple[int, SegmentHeader, list[int]]
+        version, fields, sizes = msgspec.msgpack.decode(
+            content[_PREFIX.size : offset].data, type=tuple[int, dict[str, Any], list[int]]
         )
-        if version != _FORMAT_VERSION:
-            raise ValueError(f"version={version}; expected version={_FORMAT_VERSION}")
+        if version not in (1, _FORMAT_VERSION):
+            raise ValueError(f"version={version}; expected 1 or {_FORMAT_VERSION}")
         parts = []
         for size in sizes:
             offset += -offset % _ALIGNMENT
             parts.append(content[offset : offset + size])
             offset += size
         mean, codebook, offsets, blocks, rows = parts
-        arrays = mean.view(np.float32), codebook, offsets.view(np.uint32), blocks, rows.view(np.uint32)
-        return create_segment(header, SegmentArrays(*arrays))
-    except (ValueError, OverflowError, struct.error, msgspec.DecodeError) as error:
+        arrays = SegmentArrays(
+            mean.view(np.float32), codebook, offsets.view(np.uint32), blocks, rows.view(np.uint32)
+        )
+        if version == 1:
+            fields |= _convert_first_format(fields, arrays)
+        return create_segment(msgspec.convert(fields, SegmentHeader), arrays)
+    except (ValueError, ArithmeticError, LookupError, TypeError, struct.error, msgspec.DecodeError) as error:
         raise CorruptionError(f"segment path={path} is invalid: {error}") from error
+
+
+def _convert_first_format(fields: dict[str, Any], arrays: SegmentArrays) -> dict[str, Any]:
+    """Return the changed header fields. The arrays of both formats are equal."""
+    _, error_margin, score_ratio, spread, *_ = fields["effort"]
+    seconds, typical_ratio = _FORMAT_1_COST_FACTOR * fields["search_seconds"], max(score_ratio * spread, 1e-3)
+    posting_share = seconds / (
+        _FORMAT_1_SECONDS_PER_COMPONENT * fields["dimension"] * max(len(arrays.rows), 1)
+    )
+    list_count = max(posting_share * len(arrays.offsets) / len(fields["stops"]), 1)
+    effort = Effort(math.log(list_count * typical_ratio**4), -4, 4, typical_ratio, 1, error_margin)
+    return {"effort": effort, "search_seconds": seconds, "is_outdated": True}

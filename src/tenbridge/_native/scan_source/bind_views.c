@@ -41,19 +41,6 @@ static bool parse_shard_stops(PyObject *stops, Segment *segment) {
     return !PyErr_Occurred();
 }
 
-static bool parse_group_limits(PyObject *group_limits, Effort *effort) {
-    effort->group_limit_count = PyTuple_GET_SIZE(group_limits);
-    if (!REQUIRE(effort->group_limit_count <= MAX_GROUP_LIMIT_COUNT, "group_limit_count=%zu exceeds %d",
-                 effort->group_limit_count, MAX_GROUP_LIMIT_COUNT))
-        return false;
-    for (size_t i = 0; i < effort->group_limit_count; i++) {
-        GroupLimit *group = &effort->group_limits[i];
-        if (!PyArg_Parse(PyTuple_GET_ITEM(group_limits, i), "(ff)", &group->last_score, &group->probe_limit))
-            return false;
-    }
-    return true;
-}
-
 static bool check_offsets(const Py_buffer *buffer, size_t count, size_t posting_count) {
     if (!check_array("offsets", buffer, count, sizeof(uint32_t))) return false;
     const uint32_t *offsets = buffer->buf;
@@ -68,12 +55,13 @@ static bool initialize_segment_view(SegmentView *view, PyObject *arguments) {
     Segment *segment = &view->segment;
     Effort *effort = &segment->effort;
     Py_ssize_t dimension;
-    PyObject *stops, *group_limits;
-    if (!PyArg_ParseTuple(arguments, "nO!(ffffO!)y*y*y*y*y*", &dimension, &PyDict_Type, &stops,
-                          &effort->probe_margin, &effort->error_margin, &effort->score_ratio, &effort->spread,
-                          &PyTuple_Type, &group_limits, mean, codebook, offsets, blocks, rows) ||
+    PyObject *stops;
+    if (!PyArg_ParseTuple(arguments, "nO!(ffffIf)y*y*y*y*y*", &dimension, &PyDict_Type, &stops,
+                          &effort->log_list_count, &effort->threshold_exponent, &effort->reference_exponent,
+                          &effort->max_score_ratio, &effort->reference_rank, &effort->error_margin, mean,
+                          codebook, offsets, blocks, rows) ||
         !check_dimension(dimension) || !parse_shard_stops(stops, segment) ||
-        !parse_group_limits(group_limits, effort) || !check_components("mean", mean, dimension))
+        !check_components("mean", mean, dimension))
         return false;
     memcpy(segment->mean, mean->buf, mean->len);
     segment->dimension = dimension;

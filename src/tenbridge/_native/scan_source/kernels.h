@@ -79,6 +79,8 @@ typedef struct {
     void (*update_lane_maxima)(const int16_t *scores, int32_t first_group, size_t group_count,
                                LaneMaxima *maxima);
     int16_t (*find_best_score)(const int16_t *scores, size_t list_count);
+    /* Counts the scores of at least `low`. */
+    size_t (*count_lists)(const int16_t *scores, size_t list_count, int16_t low);
     /* Outputs `scores` minus `mean_scores`, and returns the best result. */
     int16_t (*center_scores)(const int16_t *scores, const int16_t *mean_scores, size_t list_count,
                              int16_t *output);

@@ -35,6 +35,13 @@ TARGET static int16_t find_best_score(const int16_t *scores, size_t list_count) 
     return best;
 }
 
+TARGET static size_t count_lists(const int16_t *scores, size_t list_count, int16_t low) {
+    /* A 16-bit sum vectorizes best. The result is taken apart, because 65,536 lists overflow it. */
+    uint16_t count = 0;
+    for (size_t list = 0; list < list_count; list++) count += scores[list] >= low;
+    return (uint16_t)(count - (scores[0] >= low)) + (scores[0] >= low);
+}
+
 TARGET static int16_t center_scores(const int16_t *scores, const int16_t *mean_scores, size_t list_count,
                                     int16_t *restrict output) {
     int16_t best = INT16_MIN;
@@ -136,8 +143,9 @@ TARGET static void encode_posting(const float *vector, const float *centroid, si
     lane[(code_size + 1) * LANE_COUNT] = scale_code;
 }
 
-#define DEFINE_KERNELS(name)                                                                             \
-    const Kernels name##_kernels = {                                                                     \
-        #name,              is_supported,       score_vectors,   score_centroids, select_lists,          \
-        scan_postings,      update_lane_maxima, find_best_score, center_scores,   compute_inner_product, \
-        fill_lookup_tables, convert_vector,     center_vector,   quantize_query,  encode_posting}
+#define DEFINE_KERNELS(name)                                                                         \
+    const Kernels name##_kernels = {                                                                 \
+        #name,          is_supported,          score_vectors,      score_centroids, select_lists,    \
+        scan_postings,  update_lane_maxima,    find_best_score,    count_lists,     center_scores,   \
+        compute_inner_product, fill_lookup_tables, convert_vector, center_vector,   quantize_query,  \
+        encode_posting}

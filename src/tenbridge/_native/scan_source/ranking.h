@@ -31,6 +31,7 @@ typedef struct {
     Hit *hits;
     size_t count, limit;
     float threshold;      /* A lower score cannot enter. */
+    float effort_share;   /* Below 1, segments are searched in part, for an estimate of the best scores. */
     uint64_t *row_filter; /* A Bloom filter of the rows that entered: `limit` words, initially zero. */
     /* A live row whose vector is damaged or was erased after the snapshot. It invalidates the whole search. */
     const Shard *invalid_shard;
@@ -39,7 +40,8 @@ typedef struct {
 
 /* `hits` has `limit` elements, and `row_filter` as many zeros. */
 static inline Ranking create_ranking(const float *query, Hit *hits, uint64_t *row_filter, size_t limit) {
-    return (Ranking){.query = query, .hits = hits, .limit = limit, .threshold = -INFINITY, .row_filter = row_filter};
+    return (Ranking){
+        .query = query, .hits = hits, .limit = limit, .threshold = -INFINITY, .effort_share = 1, .row_filter = row_filter};
 }
 
 enum { ROW_BATCH_SIZE = 64 };

@@ -3,18 +3,13 @@
 
 #include "ranking.h"
 
-enum { MAX_SHARD_COUNT = 64, MAX_LIST_COUNT = 1 << 16, MAX_GROUP_LIMIT_COUNT = 8 };
-
-/* The lowest centroid score to probe while the k-th score is at most `last_score`. */
-typedef struct {
-    float last_score, probe_limit;
-} GroupLimit;
+enum { MAX_SHARD_COUNT = 64, MAX_LIST_COUNT = 1 << 16 };
 
 /* Calibrated for each segment; docs/index.md defines the rules that use these values. */
 typedef struct {
-    float probe_margin, error_margin, score_ratio, spread;
-    size_t group_limit_count;
-    GroupLimit group_limits[MAX_GROUP_LIMIT_COUNT];
+    float log_list_count, threshold_exponent, reference_exponent, max_score_ratio;
+    uint32_t reference_rank;
+    float error_margin;
 } Effort;
 
 /* The postings of list l and the shard at index s are [offsets[l * shard_count + s], the next offset). */

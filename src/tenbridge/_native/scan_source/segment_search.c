@@ -14,8 +14,7 @@
 
 enum {
     GROUP_SIZE = 32, /* Queries per walk: one bit each in a list's marks. */
-    CALIBRATED_RANK = 10,
-    BUCKET_COUNT = 512,
+    BUCKET_COUNT = 1024,
     QUEUE_CAPACITY = 1 << 16,
     CHUNK_SIZE = 256, /* Postings per kernel call. */
     RERANK_BATCH_SIZE = 32,
@@ -23,11 +22,11 @@ enum {
     PREFETCH_DISTANCE = 256,       /* In postings. */
     OFFSET_PREFETCH_DISTANCE = 16, /* In lists. */
 };
-static const float LOWEST_BOUND = -0.5f, BUCKETS_PER_UNIT = 256;
-/* Each pass lowers the probed centroid score by a step. The first is this share of the best score. */
-static const float FIRST_STEP_SHARE = 0.33f, MIN_STEP = 0.02f, STEP_GROWTH = 1.1f;
-/* How far the lowest probed centroid score moves with the required score: see compute_probe_limit. */
-static const float WIDENING_SLOPE = 0.85f, WIDENING_CURVATURE = 0.5f;
+static const float LOWEST_BOUND = -0.5f, BUCKETS_PER_UNIT = 512;
+/* The first pass scans this share of the fewest lists that the query can need. Later passes multiply the lists. */
+static const float FIRST_PASS_SHARE = 1.0f / 12, PASS_GROWTH = 4;
+/* Equals that of index/calibration.py. */
+static const float MIN_SCORE = 1e-3f;
 /* Until the last pass, candidates within this many multiples of 1 / sqrt(dimension) of the threshold wait,
  * because the threshold may still overtake them. */
 static const float DEFERRAL_MARGIN = 0.6f;
@@ -44,8 +43,10 @@ typedef struct {
     Ranking *ranking;
     const int16_t *centroid_scores;
     float inverse_norm, mean_score, table_step, table_base;
-    float best_centroid_score, step;
-    int32_t probed_from; /* The lists with at least this integer score have been scanned. */
+    float reference_score, error_margin;
+    int32_t best_score;
+    int32_t probed_from; /* The `probed_count` lists with at least this integer score have been scanned. */
+    uint32_t probed_count;
     uint32_t queue_size, next_rerank_size, top_bucket, selected_count;
     Candidate selected[RERANK_BATCH_SIZE];
     uint16_t buckets[BUCKET_COUNT];
@@ -121,7 +122,8 @@ static void start_probe(Probe *probe, Ranking *ranking, const Segment *segment,
     probe->table_base = -TABLE_BIAS * probe->table_step * (padded_dimension / 4);
     kernels->quantize_query(query, padded_dimension, quantized_query);
     probe->ranking = ranking;
-    probe->probed_from = INT16_MAX;
+    probe->error_margin = segment->effort.error_margin * sqrtf(sqrtf(ranking->effort_share));
+    probe->probed_from = INT16_MAX, probe->probed_count = 0;
     clear_queue(probe);
 }
 
@@ -204,10 +206,10 @@ static void scan_chunk(Workspace *workspace, Probe *probe, uint16_t list, uint32
     ScanParameters parameters = {
         .tables = &probe->tables,
         .code_size = workspace->code_size,
-        /* The second term covers the rounding of the weight, the query and the centroid's norm. */
-        .base = centroid_score * WEIGHT_MIN + fabsf(centroid_score) * WEIGHT_STEP,
+        /* The second term covers the rounding of the weight, with as many standard deviations as the code's. */
+        .base = centroid_score * WEIGHT_MIN + probe->error_margin * fabsf(centroid_score) * WEIGHT_STEP / 2,
         .weight_factor = centroid_score * WEIGHT_STEP,
-        .sum_base = SCALE_STEP * (probe->table_base + segment->effort.error_margin * orthogonal_norm),
+        .sum_base = SCALE_STEP * (probe->table_base + probe->error_margin * orthogonal_norm),
         .sum_factor = SCALE_STEP * probe->table_step,
         .threshold = get_threshold(probe),
     };
@@ -232,29 +234,28 @@ static void scan_chunk(Workspace *workspace, Probe *probe, uint16_t list, uint32
 
 /* Choice of lists */
 
-/* The lowest centroid score that any of the calibrated query groups requires at this k-th score. */
-static float compute_group_limit(const Effort *effort, float last_score) {
-    float limit = INFINITY;
-    for (size_t i = 0; i < effort->group_limit_count; i++) {
-        GroupLimit group = effort->group_limits[i];
-        float excess_score = select_maximum(last_score - group.last_score, 0);
-        limit = select_minimum(limit, group.probe_limit + WIDENING_SLOPE * excess_score);
-    }
-    return limit;
+/* The lists to probe if the centered k-th score is `threshold`. That counts only up to a typical value: a row with
+ * a high score need not be near its centroids, least of all in a small segment. */
+static float count_required_lists(const Probe *probe, const Segment *segment, float threshold) {
+    const Effort *effort = &segment->effort;
+    if (threshold == -INFINITY) return segment->list_count;
+    float score = select_maximum(select_minimum(threshold, effort->max_score_ratio * probe->reference_score), MIN_SCORE);
+    float count = expf(effort->log_list_count + effort->threshold_exponent * logf(score) +
+                       effort->reference_exponent * logf(probe->reference_score));
+    return clamp_value(ceilf(probe->ranking->effort_share * count), 1, segment->list_count);
 }
 
-/* The lowest centroid score to probe. It follows the k-th score so far, but only up to the typical one: a row
- * with a high score need not be near its centroids, least of all in a small segment. Far below, where
- * calibration saw no query, it falls faster, unless a large k is the cause. */
-static float compute_probe_limit(const Probe *probe, const Effort *effort) {
-    float last_score = get_threshold(probe) / effort->spread;
-    float typical_score = effort->score_ratio * probe->best_centroid_score;
-    float shortfall = select_maximum(typical_score - last_score, 0);
-    float curvature = WIDENING_CURVATURE * select_minimum((float)CALIBRATED_RANK / probe->ranking->limit, 1) /
-                      select_maximum(typical_score, MIN_STEP);
-    float limit = WIDENING_SLOPE * (typical_score - shortfall) - curvature * shortfall * shortfall;
-    limit = select_minimum(limit - effort->probe_margin, compute_group_limit(effort, last_score));
-    return select_minimum(limit, probe->best_centroid_score);
+/* Returns a score below `high` that at least `rank` lists reach, and at most `rank + excess` unless they tie. */
+static int32_t find_rank_score(const Probe *probe, size_t list_count, int32_t high, size_t rank, size_t excess) {
+    int32_t low = INT16_MIN;
+    high = high > probe->best_score ? probe->best_score + 1 : high;
+    while (high - low > 1) {
+        int32_t score = high - (high - low > UNIT_SCORE / 4 ? UNIT_SCORE / 8 : (high - low) / 2);
+        size_t count = kernels->count_lists(probe->centroid_scores, list_count, score);
+        if (count < rank) high = score;
+        else if (low = score, count <= rank + excess) break;
+    }
+    return low;
 }
 
 static inline void mark_list(Workspace *workspace, uint16_t list, size_t probe_index) {
@@ -265,17 +266,17 @@ static inline void mark_list(Workspace *workspace, uint16_t list, size_t probe_i
 /* Marks the lists of the query's next pass. Returns false if it needs no further pass. */
 static bool mark_lists(Workspace *workspace, size_t probe_index) {
     Probe *probe = &workspace->probes[probe_index];
-    float scanned_score =
-        select_minimum(probe->probed_from * (1.0f / UNIT_SCORE), probe->best_centroid_score);
-    float limit =
-        select_maximum(compute_probe_limit(probe, &workspace->segment->effort), scanned_score - probe->step);
-    int32_t low = clamp_value(limit * UNIT_SCORE - 1, INT16_MIN, INT16_MAX);
-    if (low >= probe->probed_from || get_threshold(probe) == INFINITY) return false;
-    size_t count = kernels->select_lists(probe->centroid_scores, workspace->segment->list_count, low,
-                                         probe->probed_from, workspace->lists);
+    const Segment *segment = workspace->segment;
+    float threshold = get_threshold(probe), required_count = count_required_lists(probe, segment, threshold);
+    if (probe->probed_count >= required_count || probe->probed_from == INT16_MIN || threshold == INFINITY) return false;
+    float pass_count = probe->probed_count ? PASS_GROWTH * probe->probed_count
+                                           : 1 + FIRST_PASS_SHARE * count_required_lists(probe, segment, INFINITY);
+    size_t rank = select_minimum(pass_count, required_count);
+    int32_t low = find_rank_score(probe, segment->list_count, probe->probed_from, rank, rank / 16);
+    size_t count = kernels->select_lists(probe->centroid_scores, segment->list_count, low, probe->probed_from,
+                                         workspace->lists);
     for (size_t i = 0; i < count; i++) mark_list(workspace, workspace->lists[i], probe_index);
-    probe->probed_from = low;
-    probe->step *= STEP_GROWTH;
+    probe->probed_from = low, probe->probed_count += count;
     return true;
 }
 
@@ -284,7 +285,7 @@ static bool mark_lists(Workspace *workspace, size_t probe_index) {
 static void mark_nearest_lists(Workspace *workspace, size_t probe_index) {
     const Segment *segment = workspace->segment;
     const Probe *probe = &workspace->probes[probe_index];
-    if (get_threshold(probe) == INFINITY) return;
+    if (get_threshold(probe) == INFINITY || probe->ranking->effort_share < 1) return;
     int16_t best_score = kernels->center_scores(probe->centroid_scores, segment->mean_scores,
                                                 segment->list_count, workspace->centered_scores);
     int16_t low = clamp_value(best_score - NEAREST_LIST_MARGIN * UNIT_SCORE, INT16_MIN, INT16_MAX);
@@ -367,9 +368,9 @@ static void search_group(Workspace *workspace, Ranking *rankings, size_t count) 
     for (size_t i = 0; i < count; i++) {
         Probe *probe = &probes[i];
         probe->centroid_scores = workspace->centroid_scores + i * segment->list_count;
-        probe->best_centroid_score =
-            kernels->find_best_score(probe->centroid_scores, segment->list_count) * (1.0f / UNIT_SCORE);
-        probe->step = select_maximum(FIRST_STEP_SHARE * probe->best_centroid_score, MIN_STEP);
+        probe->best_score = kernels->find_best_score(probe->centroid_scores, segment->list_count);
+        int32_t score = find_rank_score(probe, segment->list_count, INT16_MAX, segment->effort.reference_rank, 0);
+        probe->reference_score = select_maximum(score * (1.0f / UNIT_SCORE), MIN_SCORE);
     }
     while (true) {
         bool is_marked = false;
