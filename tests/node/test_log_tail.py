@@ -41,13 +41,13 @@ def test_tail_reports_its_last_loss_and_record(
 
 def test_reopening_is_acknowledged_after_a_majority_has_flushed_it(tmp_path):
     replies = [{"a": 2}, {"a": 2, "b": 1, "c": 1}, {"a": 2, "b": 2}]
-    site = Mock(peers=[], call_all=AsyncMock(side_effect=replies))
+    site = Mock(peers=[], call_all=AsyncMock(side_effect=replies), call_leader=AsyncMock())
+    site.entry.shard_count = 1
     site.entry.get_replica_nodes.return_value = ["a", "b", "c"]
     replica = Mock(commit_command=AsyncMock(return_value=msgspec.msgpack.encode(AdminOutcome())))
     replica.state.control.access.policy.revision = 2
-    network, shards = Mock(get_site=lambda _: site), Mock(get_replica=lambda _: replica, shard_count=1)
+    network, shards = Mock(get_site=lambda _: site), Mock(get_replica=lambda _: replica)
     service = PolicyService(network, shards, tmp_path, Mock())
     service._require_announced_restore = service._require_finished_imports = AsyncMock()
-    service._require_chunk_links = AsyncMock()
     asyncio.run(service._commit_action(Mock(), Mock(action=Mock(spec=PolicyUpdate))))
     assert site.call_all.await_count == len(replies)
