@@ -22,7 +22,7 @@ WORDS = ["alpha", "beta", "gamma", "delta", "epsilon", "zeta"]
 @pytest.fixture(autouse=True)
 def small_limits(monkeypatch):
     limits = {"MIN_FILE_ROWS": 40, "MIN_JOB_BYTES": 200, "ROWS_PER_STORED_PART": 16, "MAX_HELD_BYTES": 2000}
-    for name, value in (limits | {"MAX_MERGE_BYTES": 900}).items():
+    for name, value in (limits | {"MAX_BUILD_MERGE_BYTES": 2000, "MAX_MERGE_BYTES": 6000}).items():
         monkeypatch.setattr(shard_terms, name, value)
     monkeypatch.setattr(segment, "MAX_BUILD_BYTES", 1500)
 
@@ -62,6 +62,40 @@ def test_random_operations_agree_with_a_reference(shard, seed):
         assert {shared_rows.get_id(row).decode() for row in shared_rows.find_live_rows()} == shared_ids
         assert shared_rows.live_count == len(shared_ids)
         assert (shared_rows is shard.rows) == (len(shared_ids) == len(expected))
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_build_and_a_merge_may_overlap_with_each_other_and_with_writes(shard, seed):
+    generator, expected, running_jobs, overlap_count = random.Random(seed), {}, {}, 0
+    for _ in range(600):
+        action, rows_per_s = generator.choice(["put", "put", "build", "merge"]), generator.choice([0, 10**6])
+        if action == "put":
+            ids = [str(generator.randrange(300)) for _ in range(generator.choice([1, 1, 20]))]
+            expected |= (texts := {each: generator.choice(WORDS) for each in ids})
+            shard.put_documents([Document(*item) for item in texts.items()])
+        elif job := running_jobs.pop(action, None):
+            result = job()
+            shard.terms.remove_files(shard.terms.install_segment(result), result)
+        else:
+            running_job, terms = next(iter(running_jobs.values()), None), shard.terms
+            if action == "build":
+                job = terms.plan_build(rows_per_s, running_job)
+            else:
+                job = terms.plan_merge(rows_per_s, running_job) or terms.plan_compaction(running_job)
+            if job:
+                running_jobs[action], overlap_count = job, overlap_count + len(running_jobs)
+        parts, word = shard.terms.get_view().parts, generator.choice(WORDS)
+        assert [part.start for part in parts] == [0, *(part.stop for part in parts)][:-1]
+        assert set(shard.directory.iterdir()) == {getattr(part, "path", None) for part in parts} - {None}
+        assert shard.find_word(word) == {key for key, text in expected.items() if text == word}
+    assert overlap_count > 5
+
+
+def test_single_puts_share_a_pending_part(shard):
+    for index in range(10):
+        shard.put_text("alpha", document_id=str(index))
+        assert len(shard.find_word("alpha")) == index + 1
+    assert len(shard.terms.get_view().parts) == 1
 
 
 def test_a_purge_removes_the_keys_of_dead_rows_from_files_and_memory(shard):

@@ -1,10 +1,12 @@
 """One shard's term index: a chain of immutable parts that covers every applied row."""
 
 import logging
+import math
 import time
 from collections.abc import Callable, Sequence
-from functools import cached_property, partial
-from itertools import pairwise, takewhile
+from dataclasses import dataclass
+from functools import partial
+from itertools import accumulate, chain, groupby, pairwise, takewhile
 from pathlib import Path
 from typing import Protocol
 
@@ -16,8 +18,8 @@ from tenbridge.files import list_matching_paths, remove_temporary_files
 from tenbridge.index.bitmaps import count_set_bits
 from tenbridge.storage.document_store import DocumentReader
 from tenbridge.storage.rows import RowSnapshot
+from tenbridge.terms.merge_policy import compute_size_ratio, select_merged_segments
 from tenbridge.terms.segment import (
-    MAX_SEGMENT_ROWS,
     PendingRows,
     Segment,
     build_segment,
@@ -29,12 +31,11 @@ from tenbridge.terms.segment import (
 logger = logging.getLogger(__name__)
 
 Part = Segment | PendingRows
-# Blocks, and returns the segment that replaces the parts in its row range.
-TermJob = Callable[[], Segment]
 
-# Searches index less than these themselves, which costs less than a job.
-MIN_JOB_PARTS = 16
-MIN_JOB_BYTES = 32 * 1024
+# Searches index less than this themselves, which costs less than a job.
+MIN_JOB_BYTES = 16 * 1024
+# Consecutive puts share a pending part of up to this size, because every search pays for each part.
+MAX_SHARED_PART_BYTES = 8 * 1024
 # A replica with more pending rows leaves term searches to its peers.
 MAX_PENDING_ROWS = 65_536
 # Writes wait while the pending rows would give more index than this, which takes about 0.15 s to build.
@@ -45,7 +46,9 @@ MAX_HELD_BYTES = 64 * 1024 * 1024
 # A segment below both stays in memory, and is built again after a restart.
 MIN_FILE_ROWS = 1_024
 MIN_FILE_BYTES = 1024 * 1024
-MAX_MERGE_BYTES = 256 * 1024 * 1024
+# A build merges at most this much itself, so that no long merge delays the next build.
+MAX_BUILD_MERGE_BYTES = 16 * 1024 * 1024
+MAX_MERGE_BYTES = 2 * 1024**3
 MAX_DEAD_SHARE = 0.3
 ROWS_PER_STORED_PART = 1_024
 ASSUMED_STORED_PART_BYTES = 512 * 1024
@@ -59,21 +62,30 @@ class RowSource(Protocol):
     def open_reader(self) -> DocumentReader: ...
 
 
+@dataclass(frozen=True, slots=True)
+class TermJob:
+    """A call blocks, and returns the segment that replaces some parts in the rows [start, stop)."""
+
+    start: int
+    stop: int
+    function: Callable[[], Segment]
+
+    def __call__(self) -> Segment:
+        return self.function()
+
+
 class TermView:
     """Finds every row that was live when the view was taken. Safe to use from any thread."""
 
     def __init__(self, parts: tuple[Part, ...]) -> None:
         self.parts = parts
+        self.pending_parts = [part for part in parts if isinstance(part, PendingRows)]
+        self.pending_row_count = self.pending_bytes = 0
+        for part in self.pending_parts:
+            self.pending_row_count += part.stop - part.start
+            self.pending_bytes += part.byte_count
         self._segments: tuple[memoryview, ...] | None = None
         self._scored_postings: tuple[memoryview, ...] | None = None
-
-    @cached_property
-    def pending_parts(self) -> list[PendingRows]:
-        return [part for part in self.parts if isinstance(part, PendingRows)]
-
-    @cached_property
-    def pending_row_count(self) -> int:
-        return sum(part.stop - part.start for part in self.pending_parts)
 
     @property
     def is_searchable(self) -> bool:
@@ -97,8 +109,9 @@ class TermView:
 
 
 class ShardTerms:
-    """`__init__` and jobs block. One thread calls all other methods, and runs one job at a time.
+    """`__init__` and jobs block. One thread calls all other methods.
 
+    One build and one merge may run at a time. Each is then planned with the other as `running_job`.
     Rows are immutable, so a segment stays valid across restarts and snapshots. Any row range without a valid
     file is pending, and is indexed from the store.
     """
@@ -121,6 +134,8 @@ class ShardTerms:
         self._stop = 0
         self._held_parts: set[PendingRows] = set()
         self._held_bytes = 0
+        # Those of the last part, while further puts may join it.
+        self._shared_records: Sequence[bytes] = ()
         self._index_bytes_per_row = 0.0
         for segment in sorted(
             _load_segments(directory, on_damage), key=lambda each: (each.start, -each.stop)
@@ -142,15 +157,22 @@ class ShardTerms:
     def add_records(self, first_row: int, records: Sequence[bytes]) -> None:
         """Take note of the rows that the source is about to publish."""
         start, stop = max(self._stop, first_row), first_row + len(records)
-        if start < stop and self._held_bytes < MAX_HELD_BYTES:
-            self._cover_stored_rows(start)
-            new_records = records[start - first_row :]
-            part = PendingRows(
-                start, stop, sum(map(len, new_records)), lambda: (range(start, stop), new_records)
-            )
-            self._held_parts.add(part)
-            self._held_bytes += part.byte_count
-            self._append_parts([part])
+        if start >= stop or self._held_bytes >= MAX_HELD_BYTES:
+            return
+        self._cover_stored_rows(start)
+        part_records, parts = records[start - first_row :], self._view.parts
+        byte_count = sum(map(len, part_records))
+        self._held_bytes += byte_count
+        if (
+            self._shared_records
+            and byte_count + (last := self._view.pending_parts[-1]).byte_count <= MAX_SHARED_PART_BYTES
+        ):
+            self._held_parts.remove(last)
+            part_records, parts = [*self._shared_records, *part_records], parts[:-1]
+            start, byte_count = last.start, byte_count + last.byte_count
+        part = PendingRows(start, stop, byte_count, lambda: (range(start, stop), part_records))
+        self._held_parts.add(part)
+        self._view, self._stop, self._shared_records = TermView((*parts, part)), stop, part_records
 
     def is_falling_behind(self) -> bool:
         """Return whether writes should wait for the builds. A replica that rebuilds its index delays none."""
@@ -164,31 +186,67 @@ class ShardTerms:
         return self._held_bytes if self._view.is_searchable and self.is_build_due() else 0
 
     def is_build_due(self) -> bool:
-        pending = self._view.pending_parts
-        return len(pending) >= MIN_JOB_PARTS or sum(part.byte_count for part in pending) >= MIN_JOB_BYTES
+        return self._view.pending_bytes >= MIN_JOB_BYTES
 
-    def plan_job(self, purged_rows: RowSnapshot | None = None) -> TermJob | None:
-        """Return the next job, or None. With `purged_rows`, the jobs drop the rows that are dead in it."""
-        rows = self._source.rows
-        if self._stop > rows.row_count:
-            if purged_rows is not None:
-                raise UnavailableError(
-                    f"row_count={rows.row_count} is behind the term index; replay is running"
-                )
+    def plan_job(self, purged_rows: RowSnapshot | None = None, rows_per_s: float = 0.0) -> TermJob | None:
+        """Return the next job of a caller that runs one at a time, or None.
+
+        With `purged_rows`, the jobs drop the rows that are dead in it. `rows_per_s` is the rate of writes.
+        """
+        return (
+            (self.plan_merge(rows_per_s) if purged_rows is None else None)
+            or self.plan_build(rows_per_s, purged_rows=purged_rows)
+            or self.plan_compaction(purged_rows=purged_rows)
+        )
+
+    def plan_build(
+        self, rows_per_s: float, running_job: TermJob | None = None, purged_rows: RowSnapshot | None = None
+    ) -> TermJob | None:
+        """Return a job that indexes pending rows."""
+        if not self._prepare_planning(running_job, purged_rows):
             return None
-        self._discard_damaged_segments()
-        view = self.get_view()
+        view = self._view
         pending = view.pending_parts
-        if pending and (
+        if not pending or not (
             self.is_build_due() if purged_rows is None else pending[0].start < purged_rows.row_count
         ):
-            index = view.parts.index(pending[0])
-            run_length = len(list(takewhile(lambda part: isinstance(part, PendingRows), view.parts[index:])))
-            earlier = [part for part in view.parts[:index] if isinstance(part, Segment)]
-            return partial(self._build_rows, earlier, pending[:run_length], rows)
-        for part in view.parts:
-            if isinstance(part, Segment) and _is_stale(part, rows, purged_rows):
-                return partial(self._merge_segments, [part], rows)
+            return None
+        index = view.parts.index(pending[0])
+        run = pending[: len(list(takewhile(lambda part: isinstance(part, PendingRows), view.parts[index:])))]
+        runs = _list_segment_runs(view.parts[:index], running_job)
+        earlier = runs[-1] if runs and runs[-1][-1].stop == run[0].start else []
+        earlier = earlier[len(earlier) - _count_fitting_segments(earlier) :]
+        self._shared_records = ()
+        function = partial(
+            self._build_rows, earlier, run, self._source.rows, self._get_size_ratio(rows_per_s)
+        )
+        return TermJob((earlier or run)[0].start, run[-1].stop, function)
+
+    def plan_merge(
+        self, rows_per_s: float, running_job: TermJob | None = None, max_bytes: float = math.inf
+    ) -> TermJob | None:
+        """Return a job that joins segments of at most `max_bytes` in all."""
+        if not self._prepare_planning(running_job, None):
+            return None
+        size_ratio, max_bytes = self._get_size_ratio(rows_per_s), min(max_bytes, MAX_MERGE_BYTES)
+        for run in _list_segment_runs(self._view.parts, running_job):
+            if len(segments := select_merged_segments(run, size_ratio, max_bytes)) > 1:
+                return self._create_merge(segments)
+        return None
+
+    def plan_compaction(
+        self,
+        running_job: TermJob | None = None,
+        purged_rows: RowSnapshot | None = None,
+        max_bytes: float = math.inf,
+    ) -> TermJob | None:
+        """Return a merge that drops the dead rows of one segment. This counts the bits of the whole shard."""
+        if not self._prepare_planning(running_job, purged_rows):
+            return None
+        for run in _list_segment_runs(self._view.parts, running_job):
+            for segment in run:
+                if len(segment.content) <= max_bytes and _is_stale(segment, self._source.rows, purged_rows):
+                    return self._create_merge([segment])
         return None
 
     def install_segment(self, segment: Segment) -> list[Part]:
@@ -204,15 +262,14 @@ class ShardTerms:
         return replaced
 
     def remove_files(self, replaced: list[Part], segment: Segment) -> None:
-        """Blocks, because the last reference to a large deleted file frees its pages."""
-        while replaced:
-            part = replaced.pop()
+        """Blocks."""
+        for part in replaced:
             if isinstance(part, Segment) and part.path is not None and part.path != segment.path:
                 part.path.unlink(missing_ok=True)
 
     def _append_parts(self, parts: Sequence[Part]) -> None:
         self._view = TermView((*self._view.parts, *parts))
-        self._stop = parts[-1].stop
+        self._stop, self._shared_records = parts[-1].stop, ()
 
     def _cover_stored_rows(self, stop: int) -> None:
         if self._stop < stop:
@@ -225,9 +282,28 @@ class ShardTerms:
             parts.append(PendingRows(start, part_stop, ASSUMED_STORED_PART_BYTES, read_records))
         return parts
 
-    def _discard_damaged_segments(self) -> None:
-        for part in self._view.parts:
-            if isinstance(part, Segment) and part.path is not None and part.is_damaged:
+    def _prepare_planning(self, running_job: TermJob | None, purged_rows: RowSnapshot | None) -> bool:
+        """Return whether the view covers exactly the source's rows."""
+        row_count = self._source.rows.row_count
+        if self._stop > row_count:
+            if purged_rows is not None:
+                raise UnavailableError(f"row_count={row_count} is behind the term index; replay is running")
+            return False
+        self._discard_damaged_segments(running_job)
+        self._cover_stored_rows(row_count)
+        return True
+
+    def _get_size_ratio(self, rows_per_s: float) -> float:
+        is_loading = self._view.pending_row_count >= ROWS_PER_STORED_PART
+        return compute_size_ratio(math.inf if is_loading else rows_per_s)
+
+    def _create_merge(self, segments: Sequence[Segment]) -> TermJob:
+        function = partial(self._merge_segments, segments, self._source.rows)
+        return TermJob(segments[0].start, segments[-1].stop, function)
+
+    def _discard_damaged_segments(self, running_job: TermJob | None) -> None:
+        for part in chain(*_list_segment_runs(self._view.parts, running_job)):
+            if part.path is not None and part.is_damaged:
                 logger.warning("discarding the corrupt term segment path=%s", part.path)
                 parts, index = self._view.parts, self._view.parts.index(part)
                 stored_parts = self._list_stored_parts(part.start, part.stop)
@@ -235,27 +311,35 @@ class ShardTerms:
                 self._view = TermView((*parts[:index], *stored_parts, *parts[index + 1 :]))
                 self.on_change()
 
-    def _build_rows(self, earlier: list[Segment], run: list[PendingRows], rows: RowSnapshot) -> Segment:
-        """A segment absorbs its predecessors until one covers more rows, so n rows need O(log n) segments."""
-        segments = [build_segment(run, in_background=True)]
-        size = len(segments[0].content)
-        self._index_bytes_per_row = size / (segments[0].stop - segments[0].start)
-        for segment in reversed(earlier):
-            size += len(segment.content)
-            if (
-                segment.stop - segment.start > segments[-1].stop - segment.stop
-                or size > MAX_MERGE_BYTES
-                or segments[-1].stop - segment.start > MAX_SEGMENT_ROWS
-            ):
-                break
-            segments.insert(0, segment)
+    def _build_rows(
+        self, earlier: list[Segment], run: list[PendingRows], rows: RowSnapshot, size_ratio: float
+    ) -> Segment:
+        segment = build_segment(run, in_background=True)
+        self._index_bytes_per_row = len(segment.content) / (segment.stop - segment.start)
+        segments = select_merged_segments([*earlier, segment], size_ratio, MAX_BUILD_MERGE_BYTES)
         return self._merge_segments(segments, rows)
 
-    def _merge_segments(self, segments: list[Segment], rows: RowSnapshot) -> Segment:
+    def _merge_segments(self, segments: Sequence[Segment], rows: RowSnapshot) -> Segment:
         size = sum(len(segment.content) for segment in segments)
         if segments[-1].stop - segments[0].start < MIN_FILE_ROWS and size < MIN_FILE_BYTES:
             return merge_segments(segments, rows)
         return save_segments(self._directory, segments, rows, self._on_damage)
+
+
+def _list_segment_runs(parts: Sequence[Part], running_job: TermJob | None) -> list[list[Segment]]:
+    """Return the runs of consecutive segments outside the rows of `running_job`."""
+
+    def is_available(part: Part) -> bool:
+        is_reserved = running_job is not None and running_job.start <= part.start < running_job.stop
+        return isinstance(part, Segment) and not is_reserved
+
+    return [[part.get_segment() for part in run] for is_run, run in groupby(parts, is_available) if is_run]
+
+
+def _count_fitting_segments(segments: Sequence[Segment]) -> int:
+    """Return how many of the last `segments` a build could merge."""
+    sizes = accumulate(len(segment.content) for segment in reversed(segments))
+    return sum(size <= MAX_BUILD_MERGE_BYTES for size in sizes)
 
 
 def _is_newer(segment: Segment, rows: RowSnapshot) -> bool:

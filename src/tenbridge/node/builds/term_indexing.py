@@ -1,6 +1,10 @@
 """Opens the term indexes of a node's shards, and keeps them built."""
 
 import asyncio
+import math
+import shutil
+from collections import deque
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
@@ -11,7 +15,8 @@ from tenbridge.node.state.backlog import MAX_NODE_BACKLOG_BYTES, count_backlog_b
 from tenbridge.node.state.shards import LocalShards, ShardReplica
 from tenbridge.service import TaskSet
 from tenbridge.storage.rows import RowSnapshot
-from tenbridge.terms.shard_terms import ShardTerms
+from tenbridge.terms.segment import Segment
+from tenbridge.terms.shard_terms import ShardTerms, TermJob
 
 # The jobs run in C without the GIL, so threads spare the copy to the worker (journal/term-index.md).
 THREAD_COUNT = 3
@@ -20,38 +25,85 @@ MIN_URGENT_ROWS = 4_096
 # So does a node's backlog below this, which delays no put.
 MIN_URGENT_BYTES = MAX_NODE_BACKLOG_BYTES // 4
 BUILD_DELAY_S = 0.2
+MERGE_INTERVAL_S = 5.0
 COMPACTION_INTERVAL_S = 30.0
+# Segments are merged fully once a bulk load has paused for this long.
+RATE_WINDOW_S = 10.0
+# A merge writes its output before it deletes its inputs.
+MAX_MERGED_SHARE_OF_FREE_SPACE = 0.25
+
+
+class WriteRate:
+    def __init__(self) -> None:
+        self._samples: deque[tuple[float, int]] = deque()
+
+    def measure_rows_per_s(self, row_count: int) -> float:
+        now, samples = read_clock(), self._samples
+        samples.append((now, row_count))
+        while len(samples) > 1 and samples[1][0] <= now - RATE_WINDOW_S:
+            samples.popleft()
+        return (row_count - samples[0][1]) / max(now - samples[0][0], RATE_WINDOW_S)
+
+
+class _ShardJobs:
+    def __init__(self, replica: ShardReplica) -> None:
+        self.replica = replica
+        self.build_lock = asyncio.Lock()
+        self.wake_event = asyncio.Event()
+        self.running_jobs: list[TermJob] = []
+        self._write_rate = WriteRate()
+
+    def plan_build(self, purged_rows: RowSnapshot | None = None) -> TermJob | None:
+        return self.replica.terms.plan_build(self._measure_rows_per_s(), self._get_running_job(), purged_rows)
+
+    def plan_merge(self, max_bytes: float, may_compact: bool) -> TermJob | None:
+        terms, running_job = self.replica.terms, self._get_running_job()
+        job = terms.plan_merge(self._measure_rows_per_s(), running_job, max_bytes)
+        return job or (terms.plan_compaction(running_job, None, max_bytes) if may_compact else None)
+
+    def _get_running_job(self) -> TermJob | None:
+        return next(iter(self.running_jobs), None)
+
+    def _measure_rows_per_s(self) -> float:
+        return self._write_rate.measure_rows_per_s(self.replica.rows.row_count)
 
 
 class TermMaintenance:
+    """Shards build concurrently. The node runs one merge at a time, beside the builds."""
+
     def __init__(self, shards: LocalShards, directory: Path) -> None:
-        self._replicas = shards.replicas
+        self._jobs = [_ShardJobs(replica) for replica in shards.replicas.values()]
         self._shards = shards
         self._directory = directory
         self._has_opened_shards = False
-        self._executor = ThreadPoolExecutor(THREAD_COUNT, "terms")
-        self._locks = {shard: asyncio.Lock() for shard in shards.replicas}
-        self._next_compaction_times = dict.fromkeys(shards.replicas, 0.0)
+        self._build_executor = ThreadPoolExecutor(THREAD_COUNT, "terms")
+        self._merge_executor = ThreadPoolExecutor(1, "term-merges")
+        self._merge_lock = asyncio.Lock()
+        self._next_compaction_time = 0.0
 
     async def start(self, tasks: TaskSet) -> None:
         """Sets each replica's `terms`. Call it before the log is replayed."""
         get_folding_table()  # Fills the cache, so that no search has to.
-        await asyncio.gather(*(self._open_shard(replica, tasks) for replica in self._replicas.values()))
+        await asyncio.gather(*(self._open_shard(jobs, tasks) for jobs in self._jobs))
         self._has_opened_shards = True
+        if self._jobs:
+            tasks.run_periodically(self._merge_segments, MERGE_INTERVAL_S, "merge term segments")
 
     async def purge_dead_rows(self) -> None:
         """Return once memory and files hold no posting of a row that was dead at the call."""
-        for replica in self._replicas.values():
-            rows = replica.rows
-            while await self._run_job(replica, rows):
+        for jobs in self._jobs:
+            rows = jobs.replica.rows
+            while await asyncio.shield(self._run_build(jobs, rows)) or await asyncio.shield(
+                self._run_purge(jobs, rows)
+            ):
                 pass
 
-    async def _open_shard(self, replica: ShardReplica, tasks: TaskSet) -> None:
+    async def _open_shard(self, jobs: _ShardJobs, tasks: TaskSet) -> None:
+        replica, wake_event, loop = jobs.replica, jobs.wake_event, asyncio.get_running_loop()
         directory = self._directory / f"shard-{replica.shard}"
-        loop, wake_event = asyncio.get_running_loop(), asyncio.Event()
         on_damage = partial(loop.call_soon_threadsafe, wake_event.set)
         terms = await loop.run_in_executor(
-            self._executor, ShardTerms, directory, replica, not replica.may_reassign_rows, on_damage
+            self._build_executor, ShardTerms, directory, replica, not replica.may_reassign_rows, on_damage
         )
 
         def add_records(first_row: int, records: list[bytes]) -> None:
@@ -62,34 +114,66 @@ class TermMaintenance:
         self._shards.attach_terms(replica.shard, terms)
         replica.state.on_records = add_records
         replica.state.on_snapshot = wake_event.set
-        maintain_shard = partial(self._maintain_shard, replica, wake_event)
-        tasks.run_periodically(maintain_shard, COMPACTION_INTERVAL_S, "maintain a term index", wake_event)
+        build_rows = partial(self._build_rows, jobs)
+        tasks.run_periodically(build_rows, COMPACTION_INTERVAL_S, "maintain a term index", wake_event)
 
-    async def _maintain_shard(self, replica: ShardReplica, wake_event: asyncio.Event) -> None:
+    async def _build_rows(self, jobs: _ShardJobs) -> None:
         if not self._has_opened_shards or count_backlog_bytes(self._shards) < MIN_URGENT_BYTES:
             await asyncio.sleep(BUILD_DELAY_S)
-        while await self._run_job(replica):
-            if not replica.terms.is_build_due():
-                # The search for stale segments counts the bits of the whole shard.
-                if read_clock() < self._next_compaction_times[replica.shard]:
-                    return
-            elif replica.terms.get_view().pending_row_count < MIN_URGENT_ROWS:
-                wake_event.set()
+        terms = jobs.replica.terms
+        # A job ends even if its caller is cancelled, so that no file is orphaned.
+        while await asyncio.shield(self._run_build(jobs)) and terms.is_build_due():
+            if terms.get_view().pending_row_count < MIN_URGENT_ROWS:
+                jobs.wake_event.set()
                 return
-        self._next_compaction_times[replica.shard] = read_clock() + COMPACTION_INTERVAL_S
 
-    async def _run_job(self, replica: ShardReplica, purged_rows: RowSnapshot | None = None) -> bool:
-        """Return whether there was a job. It ends even if the caller is cancelled, so no file is orphaned."""
+    async def _merge_segments(self) -> None:
+        may_compact = read_clock() >= self._next_compaction_time
+        if may_compact:
+            self._next_compaction_time = read_clock() + COMPACTION_INTERVAL_S
+        for jobs in self._jobs:
+            while await asyncio.shield(self._run_merge(jobs, may_compact)):
+                pass
 
-        async def run_exclusively() -> bool:
-            loop, terms = asyncio.get_running_loop(), replica.terms
-            async with self._locks[replica.shard]:
-                if (job := terms.plan_job(purged_rows)) is None:
-                    return False
-                segment = await loop.run_in_executor(self._executor, job)
-                del job
-                replaced = terms.install_segment(segment)
-                await loop.run_in_executor(self._executor, terms.remove_files, replaced, segment)
-                return True
+    async def _run_build(self, jobs: _ShardJobs, purged_rows: RowSnapshot | None = None) -> bool:
+        """Return whether there was a job, as the other `_run` methods do."""
+        async with jobs.build_lock:
+            return await _run_job(jobs, partial(jobs.plan_build, purged_rows), self._build_executor)
 
-        return await asyncio.shield(run_exclusively())
+    async def _run_merge(self, jobs: _ShardJobs, may_compact: bool) -> bool:
+        async with self._merge_lock:
+            if jobs.plan_merge(math.inf, may_compact) is None:
+                return False
+            loop = asyncio.get_running_loop()
+            usage = await loop.run_in_executor(self._merge_executor, shutil.disk_usage, self._directory)
+            plan_job = partial(jobs.plan_merge, MAX_MERGED_SHARE_OF_FREE_SPACE * usage.free, may_compact)
+            try:
+                return await _run_job(jobs, plan_job, self._merge_executor)
+            finally:
+                # An input of the merge may have to be built again.
+                jobs.wake_event.set()
+
+    async def _run_purge(self, jobs: _ShardJobs, purged_rows: RowSnapshot) -> bool:
+        async with self._merge_lock:
+            # A running build would hide its inputs from the plan.
+            async with jobs.build_lock:
+                pass
+            plan_job = partial(jobs.replica.terms.plan_compaction, None, purged_rows)
+            return await _run_job(jobs, plan_job, self._merge_executor)
+
+
+async def _run_job(
+    jobs: _ShardJobs, plan_job: Callable[[], TermJob | None], executor: ThreadPoolExecutor
+) -> bool:
+    loop, terms = asyncio.get_running_loop(), jobs.replica.terms
+    if (job := plan_job()) is None:
+        return False
+    jobs.running_jobs.append(job)
+    try:
+        segment = await loop.run_in_executor(executor, job)
+        replaced = terms.install_segment(segment)
+        if any(isinstance(part, Segment) and part.path for part in replaced):
+            await loop.run_in_executor(executor, terms.remove_files, replaced, segment)
+    finally:
+        jobs.running_jobs.remove(job)
+    return True
