@@ -13,7 +13,7 @@ setup(
             sources=sorted(map(str, directory.glob("*.c"))),
             depends=sorted(map(str, [*directory.glob("*.h"), *NATIVE_DIRECTORY.glob("*.h")])),
             include_dirs=[str(NATIVE_DIRECTORY)],
-            extra_compile_args=["-O3", "-Wall", "-Wextra"],
+            extra_compile_args=["-O3", "-fvisibility=hidden", "-Wall", "-Wextra"],
         )
         for directory in sorted(NATIVE_DIRECTORY.glob("*_source"))
     ]

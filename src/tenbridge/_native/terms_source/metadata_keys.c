@@ -183,10 +183,13 @@ static void emit_identifier_key(void *context, WordKey key) {
     MetadataReader *reader = context;
     const Word *first = reader->text.words + key.start, *stop = reader->text.words + key.stop;
     Amount amount;
-    bool is_address = find_ip_address_stop(first) == stop || (stop > first + 1 && find_email_address_stop(first) == stop);
-    if (!is_address && !is_identifier(join_words(first, stop))) return;
+    JoinedWords words = {0};
+    for (const Word *word = first; word < stop; word++) words.length += word->length, words.digit_count += word->digit_count;
+    if (!is_identifier(words) && find_ip_address_stop(first) != stop && !(stop > first + 1 && find_email_address_stop(first) == stop))
+        return;
     if (stop[-1].continues_amount && read_amount(first, &amount) && amount.integer_digit_count < MIN_LENGTH) return;
-    if (splits_uuid(&reader->text, first, stop)) return;
+    bool has_dash = first->separator == '-' || first[1].separator == '-' || stop->separator == '-';
+    if (has_dash && splits_uuid(&reader->text, first, stop)) return;
     reader->consume(reader->context, (KeyRange){create_identifier_field(key.hash), reader->field, reader->field});
 }
 

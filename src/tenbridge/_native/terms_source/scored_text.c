@@ -5,7 +5,7 @@
 #include "patterns.h"
 
 enum { MIN_NAME_LENGTH = 4, MAX_NAME_LENGTH = 24, SHORT_PART = 2, LONG_PART = 3, MIN_CONSONANT_COUNT = 3 };
-enum { MIN_SLOT_COUNT = 512 };
+enum { MIN_SLOT_COUNT = 512, CACHED_STEM_COUNT = 1 << 15, MIN_CACHED_TEXT_COUNT = 128 };
 /* Above every code point, so that the hashes of different kinds of term differ. */
 enum { FORM_SALT = 0x200000, CONSONANT_SALT, PART_SALT };
 
@@ -35,14 +35,16 @@ static bool resize_slots(TextTerms *terms, size_t slot_count) {
     return true;
 }
 
-static inline void add_term(TextTerms *terms, uint64_t hash, TermKind kind, const Word *first, const Word *stop) {
-    if (2 * terms->count == terms->slot_count && !resize_slots(terms, 2 * terms->slot_count)) return;
+/* Returns NULL when out of memory. */
+static inline TextTerm *add_term(TextTerms *terms, uint64_t hash, TermKind kind, const Word *first, const Word *stop) {
+    if (2 * terms->count == terms->slot_count && !resize_slots(terms, 2 * terms->slot_count)) return NULL;
     uint32_t *slot = find_slot(terms, hash);
     if (!*slot) {
         terms->terms[terms->count] = (TextTerm){hash, first, stop, 0, kind, false};
         *slot = ++terms->count;
     }
     terms->terms[*slot - 1].frequency++;
+    return &terms->terms[*slot - 1];
 }
 
 /* Adds the first two parts, the first with the last, and the last two. If the word is as long as three parts, one
@@ -77,9 +79,9 @@ static void add_fuzzy_terms(TextTerms *terms, const Word *word, bool is_query) {
     add_consonants(terms, word);
 }
 
-static uint8_t find_nearest_level(const float *levels, size_t level_count, size_t value) {
-    size_t index = 0;
-    while (index + 1 < level_count && 2.0f * value > levels[index] + levels[index + 1]) index++;
+static inline uint8_t find_nearest_level(const float *levels, size_t level_count, float value) {
+    uint8_t index = 0;
+    for (size_t i = 1; i < level_count; i++) index += 2 * value > levels[i - 1] + levels[i];
     return index;
 }
 
@@ -92,11 +94,31 @@ static const Word *add_timestamp_word(TextTerms *terms, const Word *first) {
     return last;
 }
 
+void enable_stem_cache(TextTerms *terms, size_t text_count) {
+    if (text_count < MIN_CACHED_TEXT_COUNT || !(terms->stem_cache = malloc(CACHED_STEM_COUNT * sizeof(CachedStem)))) return;
+    /* No word's hash belongs in these slots. */
+    for (size_t i = 0; i < CACHED_STEM_COUNT; i++) terms->stem_cache[i].word_hash = i + 1;
+}
+
+/* Returns 0 for a stop word. */
+static inline uint64_t find_stem(TextTerms *terms, const Word *word) {
+    CachedStem *entry = terms->stem_cache && !word->digit_count ? &terms->stem_cache[word->hash % CACHED_STEM_COUNT] : NULL;
+    if (entry && entry->word_hash == word->hash) return entry->stem;
+    uint64_t stem = is_stop_word(word) ? 0 : hash_stem(word);
+    if (entry) *entry = (CachedStem){word->hash, stem};
+    return stem;
+}
+
 bool collect_text_terms(TextTerms *terms, const Text *text, bool is_query) {
     terms->count = terms->length = 0;
-    if (!resize_slots(terms, MIN_SLOT_COUNT)) return false;
+    size_t word_count = text->end - text->words;
+    if (!resize_slots(terms, MIN_SLOT_COUNT) || !reserve_bytes(&terms->scored_words, word_count + 1)) return false;
+    memset(terms->scored_words.data, 0, word_count);
+    for (const Word *word = text->words; terms->stem_cache && word < text->end; word++)
+        __builtin_prefetch(&terms->stem_cache[word->hash % CACHED_STEM_COUNT]);
     for (const Word *word = text->words; word < text->end; word++) {
-        if (is_stop_word(word)) continue;
+        uint64_t stem = find_stem(terms, word);
+        if (!stem) continue;
         terms->length++;
         if (word->digit_count && is_any_of(word->characters[word->length], "tz")) {
             word = add_timestamp_word(terms, word);
@@ -108,8 +130,9 @@ bool collect_text_terms(TextTerms *terms, const Text *text, bool is_query) {
             word = amount.stop - 1;
             continue;
         }
-        uint64_t stem = hash_stem(word);
-        add_term(terms, stem, STEM_TERM, word, word + 1);
+        TextTerm *term = add_term(terms, stem, STEM_TERM, word, word + 1);
+        if (term) term->is_word_key |= stem == word->hash && !word->digit_count;
+        terms->scored_words.data[word - text->words] = !word->digit_count;
         if (stem != word->hash) add_term(terms, hash_form(word->hash), FORM_TERM, word, word + 1);
         if (is_query || word->is_capitalized) add_fuzzy_terms(terms, word, is_query);
     }
@@ -120,6 +143,8 @@ bool collect_text_terms(TextTerms *terms, const Text *text, bool is_query) {
 void free_text_terms(TextTerms *terms) {
     free(terms->term_buffer.data);
     free(terms->slots.data);
+    free(terms->scored_words.data);
+    free(terms->stem_cache);
 }
 
 uint8_t compute_impact_code(const TextTerms *terms, const TextTerm *term) {

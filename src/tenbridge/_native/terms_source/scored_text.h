@@ -19,8 +19,12 @@ typedef struct {
     const Word *first, *stop;
     uint32_t frequency;
     TermKind kind;
-    bool is_word_key; /* For the segment builder: the text has a word key with this hash. */
+    bool is_word_key; /* The hash is that of a word of letters. The segment builder sets it for other word keys. */
 } TextTerm;
+
+typedef struct {
+    uint64_t word_hash, stem;
+} CachedStem;
 
 /* Start zeroed, and end with free_text_terms. `length` is the number of occurrences of stems. */
 typedef struct {
@@ -28,6 +32,8 @@ typedef struct {
     size_t count, length, slot_count;
     uint8_t length_level;
     Buffer term_buffer, slots;
+    Buffer scored_words; /* One byte per word: 1 if it has only letters, and its own hash or its form is a term */
+    CachedStem *stem_cache;
 } TextTerms;
 
 /* The IDF of a hash is the highest of its `IDF_ROW_COUNT` codes, times IDF_STEP. See encoder/lexical.py. */
@@ -48,6 +54,8 @@ typedef struct {
  * document only a capitalised one. */
 bool collect_text_terms(TextTerms *terms, const Text *text, bool is_query);
 void free_text_terms(TextTerms *terms);
+/* Speeds up the next `text_count` texts, if they are many. */
+void enable_stem_cache(TextTerms *terms, size_t text_count);
 
 /* Returns NULL if the text lacks the term. */
 TextTerm *find_text_term(const TextTerms *terms, uint64_t hash);

@@ -38,6 +38,8 @@ static void finish_word_sequences(Output *output, SegmentFooter *footer, Sequenc
 
 /* Building */
 
+enum { PREFETCH_DISTANCE = 16 };
+
 typedef struct {
     Key key;
     uint32_t row_offset;
@@ -60,10 +62,12 @@ static void add_full_key(void *context, WordKey key) { add_key(context, create_f
 
 static void add_word_key(void *context, WordKey key) {
     Builder *builder = context;
+    bool is_plain = key.stop == key.start + 1 && key.hash == builder->text.words[key.start].hash;
+    if (is_plain && builder->terms.scored_words.data[key.start]) return;
     TextTerm *term = find_text_term(&builder->terms, key.hash);
     if (term) term->is_word_key = true;
-    if (key.stop != key.start + 1 || key.hash != builder->text.words[key.start].hash) add_full_key(builder, key);
-    else if (!term && !find_text_term(&builder->terms, hash_form(key.hash))) add_key(builder, create_exception_key(key.hash));
+    if (!is_plain) add_full_key(builder, key);
+    else if (!term) add_key(builder, create_exception_key(key.hash));
 }
 
 static void add_text_keys(Builder *builder, Span content, const FoldingTable *table) {
@@ -86,9 +90,11 @@ static void write_keys(Output *output, KeyWriter *writer, const Buffer *buffer) 
     sort_occurrences(order, order + count, count);
     for (size_t first = 0, stop = 0; first < count; first = stop) {
         uint64_t field = order[first].key;
-        for (; stop < count && order[stop].key == field; stop++)
+        for (; stop < count && order[stop].key == field; stop++) {
+            if (stop + PREFETCH_DISTANCE < count) __builtin_prefetch(&keys[order[stop + PREFETCH_DISTANCE].value].key.value);
             order[stop] = (Occurrence){keys[order[stop].value].key.value, keys[order[stop].value].row_offset};
-        sort_occurrences(order + first, order + count, stop - first);
+        }
+        if (stop - first > 1) sort_occurrences(order + first, order + count, stop - first);
         for (size_t i = first; i < stop; i++) {
             if (!writer->postings.size || order[i].value != writer->previous_row) add_key_posting(writer, order[i].value);
             if (i + 1 == stop || order[i + 1].key != order[i].key) write_key_entry(writer, output, (Key){field, order[i].key});
@@ -111,6 +117,7 @@ static void write_built_sequences(Output *output, SegmentFooter *footer, const S
 
 void build_segment(Output *output, SegmentFooter footer, const Source *sources, const FoldingTable *table, bool omits_keys) {
     Builder builder = {0};
+    enable_stem_cache(&builder.terms, footer.stored_count);
     MetadataReader metadata = {table, add_metadata_key, &builder, .emits_identifiers = true};
     for (const Source *source = sources; source < sources + footer.stored_count; source++) {
         builder.row_offset = source->row - footer.start;
