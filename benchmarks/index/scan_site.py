@@ -7,6 +7,7 @@ This module also runs under the interpreter of an older build, so it uses only i
 """
 
 import functools
+import inspect
 import os
 import shutil
 import tempfile
@@ -36,6 +37,8 @@ CORPUS_NAMES = ("synthetic", "text", "notes")
 TRAINING_SITE_COUNT, TRAINING_PAIR_COUNT = 40, 5_000
 STATISTICS_DOCUMENTS_PER_SITE = 4_000
 ROWS_PER_BUILD = 2_500
+# Per shard, in a load of 50,000 documents per second.
+LOADED_ROWS_PER_S = 6_250
 CALIBRATION_QUERY_COUNT = 512
 
 
@@ -130,12 +133,18 @@ def _build_shard_terms(output_directory: Path, description: SiteDescription, sha
         terms.add_records(start, [msgspec.msgpack.encode(Document("", text)) for text in texts])
         stop = start + len(texts)
         source.rows = RowSnapshot(stop, stop, rows.liveness, rows.id_offsets, rows.id_bytes)
-        start_time = time.process_time()
-        while job := terms.plan_job():
-            segment = job()
-            terms.remove_files(terms.install_segment(segment), segment)
-        seconds += time.process_time() - start_time
-    return seconds
+        seconds += _run_term_jobs(terms, is_loading=True)
+    return seconds + _run_term_jobs(terms, is_loading=False)
+
+
+def _run_term_jobs(terms: ShardTerms, is_loading: bool) -> float:
+    """Return the CPU seconds. An older build merges alike at every rate of writes."""
+    has_rate = is_loading and "rows_per_s" in inspect.signature(terms.plan_job).parameters
+    start_time = time.process_time()
+    while job := terms.plan_job(rows_per_s=LOADED_ROWS_PER_S) if has_rate else terms.plan_job():
+        segment = job()
+        terms.remove_files(terms.install_segment(segment), segment)
+    return time.process_time() - start_time
 
 
 def build_terms(directory: Path, output_directory: Path, process_count: int) -> float:

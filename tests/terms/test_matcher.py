@@ -199,7 +199,8 @@ def test_domestic_number_is_possible_in_its_spelling_with_00(shard, query, text)
 
 def test_undecided_probe_counts_as_a_possible_match(shard, monkeypatch):
     for index in range(3):
-        shard.put_text(f"mule money {ACCOUNT}", document_id=str(index))
+        # The word sequences cannot exclude a row in which "mule" is also a key of two words.
+        shard.put_text(f"mu'le mule money {ACCOUNT}", document_id=str(index))
     assert search_identifier(shard, f"ACC{ACCOUNT}", terms=["money mule"]) == (0, False)
     monkeypatch.setattr(matching, "MAX_PROBE_READ_COUNT", 2)
     assert search_identifier(shard, f"ACC{ACCOUNT}", terms=["money mule"]) == (0, True)

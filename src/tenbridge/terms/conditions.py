@@ -154,6 +154,14 @@ def select_rows(
     return selection and _create_snapshot(rows, *selection)
 
 
+def select_phrase_rows(view: TermView, rows: RowSnapshot, term: Sequence[int]) -> RowSnapshot | None:
+    """Like `select_rows`, for the rows whose text contains a result of `hash_term`, and a few others."""
+    selection = native.select_phrase_rows(
+        view.get_segments(), array("Q", term).tobytes(), rows.liveness, rows.row_count
+    )
+    return selection and _create_snapshot(rows, *selection)
+
+
 def encode_case_ranges(case_ids: Iterable[str]) -> bytes:
     """Match at least the rows for which `get_case_id` returns one of `case_ids`."""
     values: list[Scalar] = []

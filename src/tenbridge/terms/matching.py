@@ -16,10 +16,21 @@ from tenbridge.protocol.documents import Document
 from tenbridge.protocol.search import Selection, is_single_key
 from tenbridge.storage.document_store import DocumentReader
 from tenbridge.storage.rows import RowSnapshot
-from tenbridge.terms.conditions import encode_identifier_ranges, encode_word_ranges, select_rows
+from tenbridge.terms.conditions import (
+    encode_identifier_ranges,
+    encode_word_ranges,
+    select_phrase_rows,
+    select_rows,
+)
 from tenbridge.terms.release import release_document
 from tenbridge.terms.shard_terms import TermView
-from tenbridge.terms.text import contains_phrases, list_required_keys, select_single_values
+from tenbridge.terms.text import (
+    contains_phrases,
+    count_term_words,
+    join_terms,
+    list_required_keys,
+    select_single_values,
+)
 
 T = TypeVar("T")
 Steps = Generator[None, None, T]
@@ -73,6 +84,21 @@ class RowMatcher:
             return {}
         ranges = encode_word_ranges(hashes) + encode_identifier_ranges(hashes)
         return (yield from self._narrow_rows(snapshots, [ranges]))
+
+    def narrow_phrases(self, snapshots: Snapshots) -> Steps[Snapshots]:
+        """Drop most rows that `verify_terms` would reject without effect. This reads no document."""
+        for term in map(join_terms, zip(self.selection.phrases, self._possible_terms, strict=True)):
+            if count_term_words(term) < 2:
+                continue
+            narrowed, metadata_ranges = {}, _encode_metadata_term(term)
+            for shard, rows in snapshots.items():
+                view = self._views[shard]
+                holders = select_rows(view, rows, metadata_ranges, self._released_fields)
+                if selected_rows := _unite_rows(select_phrase_rows(view, rows, term), holders):
+                    narrowed[shard] = selected_rows
+                yield
+            snapshots = narrowed
+        return snapshots
 
     def verify_terms(self, shard_row: ShardRow, document: Document) -> bool:
         """Return whether a candidate contains every term, and record those that it may contain."""
@@ -134,7 +160,9 @@ class RowMatcher:
     def _has_match(self, candidates: Snapshots, terms: Sequence[Term]) -> Steps[bool]:
         if all(map(is_single_key, terms)):
             return bool(candidates)
-        for read_count, (shard, row) in enumerate(list_live_rows(candidates)):
+        for read_count, (shard, row) in enumerate(
+            list_live_rows((yield from self.narrow_phrases(candidates)))
+        ):
             if read_count == MAX_PROBE_READ_COUNT:
                 return True
             if self._contains_terms((shard, row), self._readers[shard].read_documents([row])[0], terms):
@@ -193,6 +221,13 @@ def _join_values(values: Iterable[object]) -> str:
         else:
             texts.append(str(value))
     return " ; ".join(texts)
+
+
+def _unite_rows(left: RowSnapshot | None, right: RowSnapshot | None) -> RowSnapshot | None:
+    if left is None or right is None:
+        return left or right
+    liveness = left.liveness | right.liveness
+    return replace(left, live_count=count_set_bits(liveness, 0, left.row_count), liveness=liveness)
 
 
 def _subtract_rows(snapshots: Snapshots, removed: Snapshots) -> Snapshots:

@@ -10,7 +10,7 @@ phone number, so it gives only a notice.
 import re
 from array import array
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from itertools import chain, groupby, pairwise
 from typing import NamedTuple
 
@@ -80,6 +80,12 @@ def select_single_values(term: Sequence[int]) -> tuple[int, ...]:
     ]
 
 
+def join_terms(terms: Iterable[Sequence[int]]) -> tuple[int, ...]:
+    """Return a term with the distinct readings of all `terms`."""
+    readings = dict.fromkeys(reading for term in terms for reading in _split_readings(term))
+    return tuple(value for reading in readings for value in (_NEXT_READING, *reading))[1:]
+
+
 def count_term_words(term: Sequence[int]) -> int:
     """Return the number of words in a result of `hash_term`."""
     return max(map(len, _list_reading_keys(term)), default=0)
@@ -110,12 +116,9 @@ def contains_phrases(text: str, phrases: Sequence[Sequence[int]]) -> bool:
 
 def _hash_readings(term: str, *, is_possible: bool) -> tuple[int, ...]:
     table = get_folding_table()
-    readings = dict.fromkeys(
-        reading
-        for variant in list_variants(term)
-        for reading in _split_readings(array("Q", native.hash_term(variant, table, is_possible)))
+    return join_terms(
+        array("Q", native.hash_term(variant, table, is_possible)) for variant in list_variants(term)
     )
-    return tuple(value for reading in readings for value in (_NEXT_READING, *reading))[1:]
 
 
 def _unpack_keys(content: bytes) -> Iterator[SourceKey]:
