@@ -182,6 +182,14 @@ class VectorColumn:
         is_missing[~is_missing] = ~get_bits(self._presence, rows[~is_missing])
         return rows[is_missing]
 
+    def find_first_missing_row(self, snapshot: RowSnapshot, start: int) -> int | None:
+        """Return the first live row from `start` on that has no vector."""
+        for step_start in range(start, snapshot.row_count, MAX_INTEGER_BITS):
+            stop = min(step_start + MAX_INTEGER_BITS, snapshot.row_count)
+            if bits := self._read_missing_bits(snapshot, step_start, stop):
+                return step_start + (bits & -bits).bit_length() - 1
+        return None
+
     def count_missing_rows(self, snapshot: RowSnapshot) -> int:
         return self._summarize_missing_rows(snapshot)[0]
 
@@ -287,7 +295,7 @@ class VectorColumn:
             start = complete.row_count
         stop = snapshot.row_count
         if stop - start <= MAX_INTEGER_BITS:
-            bits = read_bits(snapshot.liveness, start, stop) & ~read_bits(self._presence, start, stop)
+            bits = self._read_missing_bits(snapshot, start, stop)
             return bits.bit_count(), start + bits.bit_length() - 1
         start &= ~7
         missing = self._compute_missing_bitmap(snapshot, start)
@@ -295,6 +303,9 @@ class VectorColumn:
             return 0, -1
         content = missing.tobytes().rstrip(b"\0")
         return count, min(start + 8 * (len(content) - 1) + content[-1].bit_length(), stop) - 1
+
+    def _read_missing_bits(self, snapshot: RowSnapshot, start: int, stop: int) -> int:
+        return read_bits(snapshot.liveness, start, stop) & ~read_bits(self._presence, start, stop)
 
     def _compute_missing_bitmap(self, snapshot: RowSnapshot, start: int) -> Bitmap:
         missing = snapshot.liveness[start >> 3 : (snapshot.row_count + 7) >> 3].copy()

@@ -110,6 +110,8 @@ class VersionIndex:
         remove_temporary_files(directory)
         # Called when segments change or vectors are erased, which outdates every `PreparedScan`.
         self.on_change: Callable[[], None] = lambda: None
+        # Cleared by whoever syncs the files. An earlier process may have left unsynced writes too.
+        self.has_unsynced_writes = True
         self._directory = directory
         self._dimension = dimension
         self._recall_target = recall_target
@@ -141,7 +143,7 @@ class VersionIndex:
     def write_vectors(self, shard: int, rows: NDArray[np.int64], vectors: NDArray[np.float16]) -> None:
         """Store the vectors of ascending `rows`. A row that has a vector keeps it."""
         self._columns[shard].write_vectors(rows, vectors)
-        self._last_write_time = read_clock()
+        self._last_write_time, self.has_unsynced_writes = read_clock(), True
 
     def reserve_rows(self, shard: int, row_count: int) -> None:
         self._columns[shard].reserve_rows(row_count)
@@ -149,7 +151,7 @@ class VersionIndex:
     def append_vectors(self, shard: int, first_row: int, vectors: NDArray[np.float16]) -> None:
         """Like `write_vectors`, for consecutive rows."""
         self._columns[shard].append_vectors(first_row, vectors)
-        self._last_write_time = read_clock()
+        self._last_write_time, self.has_unsynced_writes = read_clock(), True
 
     def read_vectors(
         self, shard: int, rows: NDArray[np.int64]
@@ -176,6 +178,9 @@ class VersionIndex:
     ) -> NDArray[np.int64]:
         """Return the live rows in [start, stop) that have no vector."""
         return self._columns[shard].find_missing_rows(snapshot, start, stop)
+
+    def find_first_missing_row(self, shard: int, snapshot: RowSnapshot, start: int) -> int | None:
+        return self._columns[shard].find_first_missing_row(snapshot, start)
 
     def find_corrupt_rows(self, shard: int, start: int, stop: int) -> NDArray[np.int64]:
         """Thread-safe, but from another thread a row that is being written may be reported too."""
@@ -246,6 +251,7 @@ class VersionIndex:
         # While the replaced files are open, unlinking them does not free their pages in this thread.
         replaced_chain = self._chain
         job.output_path.replace(get_segment_path(self._directory, job.level))
+        self.has_unsynced_writes = True
         if self._replace_segments(job.level, segment):
             self._installed_job_count += 1
         self._remove_unused_segments()

@@ -10,7 +10,6 @@ so on disk, long after the version has been retired.
 """
 
 import asyncio
-import itertools
 from collections import defaultdict
 from collections.abc import Mapping
 from contextlib import suppress
@@ -146,8 +145,10 @@ class Backfill:
         owner_index = (first_block + replica.shard) % len(replica.members)
         rotation = replica.members[owner_index:] + replica.members[:owner_index]
         async with owner_semaphores[rotation[0]]:
-            row_count = replica.rows.row_count
-            for block in itertools.count(first_block, len(rotation)):
+            row_count, block = replica.rows.row_count, first_block
+            while (row := self._find_first_missing_row(replica, sha256, block)) is not None:
+                # The first block of this owner from that row's block on.
+                block += -((block - row // BLOCK_ROWS) // len(rotation)) * len(rotation)
                 if compute_block_range(block)[0] >= row_count:
                     break
                 request = VectorRequest(
@@ -164,7 +165,12 @@ class Backfill:
                         await asyncio.shield(self._start_owned_block(request))
                     else:
                         await self._copy_block(name, request)
+                block += len(rotation)
                 await asyncio.sleep(0)
+
+    def _find_first_missing_row(self, replica: ShardReplica, sha256: str, first_block: int) -> int | None:
+        index = self._embedder.require_index(sha256)
+        return index.find_first_missing_row(replica.shard, replica.rows, compute_block_range(first_block)[0])
 
     def _find_missing_rows(self, request: VectorRequest) -> NDArray[np.int64]:
         rows = self._shards.get_replica(request.shard).rows

@@ -21,6 +21,15 @@ from tenbridge.storage.record_file import RecordFile
 from tenbridge.storage.rows import RowSnapshot
 
 SLOT_COUNT = 2
+# A power loss costs the vectors of this time, unless the log still has them (journal/vector-durability.md).
+SYNC_INTERVAL_S = 2.0
+
+
+def _sync_index_files(directory: Path) -> None:
+    """A cutover can remove the directory at any time. A segment is synced before it gets its name."""
+    with contextlib.suppress(FileNotFoundError):
+        for path in [*directory.glob("shard-*"), directory, directory.parent]:
+            sync_path(path)
 
 
 class VersionSlots:
@@ -67,6 +76,7 @@ class VersionSlots:
             tasks.run_periodically(
                 function, FALLBACK_INTERVAL_S, name, self._shards.create_change_event(), retry_s
             )
+        tasks.run_periodically(self._sync_written_indexes, SYNC_INTERVAL_S, "sync indexes")
 
     def get_encoder(self, sha256: str) -> Encoder:
         if sha256 not in self.encoders:
@@ -80,11 +90,22 @@ class VersionSlots:
             await asyncio.to_thread(sync_path, self.directory)
 
     async def sync_index(self, sha256: str) -> None:
-        """Make the index's files durable, which only an erasure requires."""
-        directory = self.directory / sha256
-        for path in [*directory.glob("shard-*"), *directory.glob("level-*"), directory]:
-            with contextlib.suppress(FileNotFoundError):
-                await asyncio.to_thread(sync_path, path)
+        """Make the index's files durable."""
+        await asyncio.to_thread(_sync_index_files, self.directory / sha256)
+
+    async def _sync_written_indexes(self) -> None:
+        for sha256 in [sha256 for sha256, index in self._shards.indexes.items() if index.has_unsynced_writes]:
+            self._mark_index(sha256, has_unsynced_writes=False)
+            try:
+                await self.sync_index(sha256)
+            except OSError:
+                self._mark_index(sha256, has_unsynced_writes=True)
+                raise
+
+    def _mark_index(self, sha256: str, *, has_unsynced_writes: bool) -> None:
+        """No coroutine holds an index during a sync, which would keep a retired one mapped."""
+        if (index := self._shards.get_index(sha256)) is not None:
+            index.has_unsynced_writes = has_unsynced_writes
 
     def _list_index_directories(self) -> list[Path]:
         return list_matching_paths(self.directory, "[0-9a-f]{64}")
