@@ -4,6 +4,7 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
+from tenbridge.background_budget import BackgroundBudget
 from tenbridge.errors import NotLeaderError, OverloadedError
 from tenbridge.node.documents import service as document_service
 from tenbridge.node.state import backlog
@@ -13,7 +14,9 @@ from tests.support.async_waiting import wait_until
 
 def test_puts_wait_for_the_term_index_up_to_a_size_limit(monkeypatch):
     monkeypatch.setattr(document_service, "MAX_WAITING_CHARACTERS", 150)
-    service = document_service.DocumentService(Mock(), Mock(), Mock(), Mock(), Mock(), Mock())
+    service = document_service.DocumentService(
+        Mock(), Mock(), Mock(), Mock(), Mock(), BackgroundBudget(), Mock()
+    )
     is_falling_behind = Mock(return_value=True)
     replica = Mock(terms=SimpleNamespace(is_falling_behind=is_falling_behind))
 
@@ -41,7 +44,7 @@ def test_backlog_limit_covers_all_shards_and_the_puts_in_flight(monkeypatch):
     monkeypatch.setattr(backlog, "MAX_BACKLOG_WAIT_S", 600)
     replica, admitted_indexes = Mock(), []
     replica.terms.count_backlog_bytes.return_value = 25
-    limiter = backlog.BacklogLimiter(Mock(replicas=dict.fromkeys(range(4), replica)))
+    limiter = backlog.BacklogLimiter(Mock(replicas=dict.fromkeys(range(4), replica)), BackgroundBudget())
 
     async def run_put(index):
         async with limiter.reserve_bytes(60, Mock()):
@@ -73,7 +76,9 @@ def test_only_bulk_puts_wait_for_the_backlog_of_another_shard(monkeypatch):
     replica.terms.is_falling_behind.return_value = False
     other_replica.terms.count_backlog_bytes.return_value = backlog.MAX_NODE_BACKLOG_BYTES
     shards = Mock(replicas={1: other_replica}, get_replica=lambda _: replica)
-    service = document_service.DocumentService(Mock(), shards, Mock(), Mock(), Mock(), Mock())
+    service = document_service.DocumentService(
+        Mock(), shards, Mock(), Mock(), Mock(), BackgroundBudget(), Mock()
+    )
     service._create_put_command = AsyncMock()
     replica.state.store.read_result.return_value = None
 
@@ -92,7 +97,7 @@ def test_only_bulk_puts_wait_for_the_backlog_of_another_shard(monkeypatch):
 def test_waiting_put_fails_once_the_leader_has_resigned():
     replica = Mock()
     replica.terms.count_backlog_bytes.return_value = backlog.MAX_NODE_BACKLOG_BYTES
-    limiter = backlog.BacklogLimiter(Mock(replicas={0: replica}))
+    limiter = backlog.BacklogLimiter(Mock(replicas={0: replica}), BackgroundBudget())
 
     async def run_put():
         async with limiter.reserve_bytes(1, Mock(side_effect=[None, NotLeaderError("resigned")])):
@@ -112,3 +117,28 @@ def test_node_stays_disk_bound_while_its_backlog_oscillates(monkeypatch):
         monitor.take_sample()
         states.append(monitor.is_disk_bound)
     assert states == [False, True, True, True, False, False]
+
+
+def test_bulk_puts_wait_for_the_background_budget_until_their_timeout(monkeypatch):
+    budget = Mock(acquire_bytes=AsyncMock())
+    limiter = backlog.BacklogLimiter(Mock(replicas={}), budget)
+
+    async def run_put():
+        async with limiter.reserve_bytes(100, Mock()):
+            return True
+
+    async def wait_forever(byte_count, deadline):
+        await asyncio.Event().wait()
+
+    async def run_puts():
+        assert await run_put()
+        assert budget.acquire_bytes.call_args.args[0] == 100 * backlog.BUDGET_BYTES_PER_PUT_BYTE
+        budget.acquire_bytes = wait_forever
+        task = asyncio.create_task(run_put())
+        await asyncio.sleep(10 * backlog.POLL_INTERVAL_S)
+        assert not task.done()
+        monkeypatch.setattr(backlog, "MAX_BACKLOG_WAIT_S", 0.01)
+        assert await run_put()
+        task.cancel()
+
+    asyncio.run(run_puts())

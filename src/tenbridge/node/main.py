@@ -121,7 +121,7 @@ async def _run_services(
     indexes = IndexMaintenance(shards, models, sampler, worker, sharing, tasks)
     eraser = Eraser(shards, slots, indexes, terms, sharing, directory)
     erasure = ErasureService(network, shards, eraser, audit, directory, settings.erasure_deadline_s, tasks)
-    documents = DocumentService(network, shards, slots, control, loss_guard, tasks)
+    documents = DocumentService(network, shards, slots, control, loss_guard, budget, tasks)
     LoadLookupService(network, shards)
     BackupService(network, shards, loss_guard, tasks)
     RestoreService(network, shards, control, documents, loss_guard, tasks)

@@ -12,6 +12,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
+from tenbridge.background_budget import BackgroundBudget
 from tenbridge.clock import read_clock
 from tenbridge.encoder.base import Encoder
 from tenbridge.encoder.head import Features
@@ -60,6 +61,8 @@ EMBEDDING_THREAD_COUNT = 3
 
 # The vectors by model digest, and the features by backbone id.
 _Embeddings = tuple[dict[str, bytes], dict[str, bytes]]
+# The command, and its first row unless it has saved nothing.
+_CommittedPut = tuple[PutRecordsCommand, int | None]
 
 _encode = msgspec.msgpack.Encoder().encode
 
@@ -98,6 +101,7 @@ class DocumentService:
         slots: VersionSlots,
         control: SiteControl,
         loss_guard: DataLossGuard,
+        budget: BackgroundBudget,
         tasks: TaskSet,
     ) -> None:
         self._shards = shards
@@ -106,7 +110,7 @@ class DocumentService:
         self._loss_guard = loss_guard
         self._embedding_jobs = SharedJobs[_Embeddings](ThreadPoolExecutor(EMBEDDING_THREAD_COUNT, "embed"))
         self._waiting_character_count = 0
-        self._backlog_limiter = BacklogLimiter(shards)
+        self._backlog_limiter = BacklogLimiter(shards, budget)
         self._epoch_start_times: dict[int, tuple[int, float]] = {}
         network.register(PUT_DOCUMENTS, self._put_documents)
         network.register(DELETE_DOCUMENTS, self._delete_documents)
@@ -120,18 +124,9 @@ class DocumentService:
         # A rolled-back shard must not accept a write before it has detected its loss.
         replica.require_witnessed_entries(caller.name)
         await self.wait_for_term_index(replica, request.documents)
-        async with AsyncExitStack() as stack:
-            # The put of a single document does not queue behind bulk loads.
-            if len(request.documents) > 1:
-                character_count = _count_characters(request.documents)
-                with self._count_waiting_characters(character_count):
-                    await stack.enter_async_context(
-                        self._backlog_limiter.reserve_bytes(character_count, replica.require_leadership)
-                    )
-            command = await self._create_put_command(replica, request)
-            # A private document may replace a shared one, which must disappear as if it were deleted.
-            # An absent flag needs no barrier, because it never hides a shared document.
-            first_row = await replica.commit_command(command, barrier=bool(command.private_indexes))
+        # The put of a single document does not queue behind bulk loads.
+        commit_put = self._commit_bulk_put if len(request.documents) > 1 else self._commit_put
+        command, first_row = await commit_put(replica, request)
         store = replica.state.store
         effects = read_effects(store, replica.state.control.key_epoch, request.key)
         if effects.needs_split:
@@ -144,6 +139,21 @@ class DocumentService:
             # No replica may return what this put, or an unacknowledged earlier write, has hidden.
             await replica.log.propose(b"", barrier=True)
         return PutReply(first_revision, effects.linked_indexes)
+
+    async def _commit_bulk_put(self, replica: ShardReplica, request: PutRequest) -> _CommittedPut:
+        character_count = _count_characters(request.documents)
+        async with AsyncExitStack() as stack:
+            with self._count_waiting_characters(character_count):
+                await stack.enter_async_context(
+                    self._backlog_limiter.reserve_bytes(character_count, replica.require_leadership)
+                )
+            return await self._commit_put(replica, request)
+
+    async def _commit_put(self, replica: ShardReplica, request: PutRequest) -> _CommittedPut:
+        command = await self._create_put_command(replica, request)
+        # A private document may replace a shared one, which must disappear as if it were deleted.
+        # An absent flag needs no barrier, because it never hides a shared document.
+        return command, await replica.commit_command(command, barrier=bool(command.private_indexes))
 
     async def wait_for_term_index(self, replica: ShardReplica, documents: list[Document]) -> None:
         """A refused request would be sent and decoded again and again, which slows the builds too."""

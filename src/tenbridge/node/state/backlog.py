@@ -1,9 +1,11 @@
-"""Paces bulk puts by a node's unindexed rows, which each search must index before it can scan."""
+"""Paces bulk puts by the background budget, and by the unindexed rows that a search must index first."""
 
 import asyncio
+import math
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager, suppress
 
+from tenbridge.background_budget import BackgroundBudget
 from tenbridge.clock import read_clock
 from tenbridge.files import measure_write_seconds
 from tenbridge.node.state.shards import LocalShards
@@ -12,6 +14,8 @@ MAX_NODE_BACKLOG_BYTES = 3 * 1024 * 1024
 # Half of a bulk write's timeout, so that one shard's stuck build fails no write to another shard.
 MAX_BACKLOG_WAIT_S = 15.0
 POLL_INTERVAL_S = 0.005
+# A leader receives a put and sends it to two followers, and the node follows two other leaders' puts.
+BUDGET_BYTES_PER_PUT_BYTE = 5
 # Seconds in writes per second, summed over threads. One hung write gives 1.
 MIN_DISK_BOUND_RATIO = 0.9
 
@@ -41,8 +45,9 @@ class BacklogMonitor:
 class BacklogLimiter:
     """Admitted puts count until they are applied, so that concurrent ones do not pass together."""
 
-    def __init__(self, shards: LocalShards) -> None:
+    def __init__(self, shards: LocalShards, budget: BackgroundBudget) -> None:
         self._shards = shards
+        self._budget = budget
         self._turn_lock = asyncio.Lock()
         self._reserved_bytes = 0
 
@@ -52,6 +57,7 @@ class BacklogLimiter:
     ) -> AsyncIterator[None]:
         with suppress(TimeoutError):
             async with asyncio.timeout(MAX_BACKLOG_WAIT_S), self._turn_lock:
+                await self._budget.acquire_bytes(BUDGET_BYTES_PER_PUT_BYTE * byte_count, math.inf)
                 while self._reserved_bytes + count_backlog_bytes(self._shards) >= MAX_NODE_BACKLOG_BYTES:
                     require_leadership()
                     await asyncio.sleep(POLL_INTERVAL_S)
