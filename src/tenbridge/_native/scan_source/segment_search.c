@@ -30,7 +30,8 @@ static const float MIN_SCORE = 1e-3f;
 /* Until the last pass, candidates within this many multiples of 1 / sqrt(dimension) of the threshold wait,
  * because the threshold may still overtake them. */
 static const float DEFERRAL_MARGIN = 0.6f;
-/* The lists within this score of the centered query's best are always scanned: see mark_nearest_lists. */
+/* Up to this many lists within this score of the centered query's best are always scanned: see mark_nearest_lists. */
+enum { MAX_NEAREST_LIST_COUNT = 8 };
 static const float NEAREST_LIST_MARGIN = 0.06f;
 
 typedef struct {
@@ -44,7 +45,6 @@ typedef struct {
     const int16_t *centroid_scores;
     float inverse_norm, mean_score, table_step, table_base;
     float reference_score, error_margin;
-    int32_t best_score;
     int32_t probed_from; /* The `probed_count` lists with at least this integer score have been scanned. */
     uint32_t probed_count;
     uint32_t queue_size, next_rerank_size, top_bucket, selected_count;
@@ -123,7 +123,7 @@ static void start_probe(Probe *probe, Ranking *ranking, const Segment *segment,
     kernels->quantize_query(query, padded_dimension, quantized_query);
     probe->ranking = ranking;
     probe->error_margin = segment->effort.error_margin * sqrtf(sqrtf(ranking->effort_share));
-    probe->probed_from = INT16_MAX, probe->probed_count = 0;
+    probe->probed_count = 0;
     clear_queue(probe);
 }
 
@@ -245,13 +245,13 @@ static float count_required_lists(const Probe *probe, const Segment *segment, fl
     return clamp_value(ceilf(probe->ranking->effort_share * count), 1, segment->list_count);
 }
 
-/* Returns a score below `high` that at least `rank` lists reach, and at most `rank + excess` unless they tie. */
-static int32_t find_rank_score(const Probe *probe, size_t list_count, int32_t high, size_t rank, size_t excess) {
-    int32_t low = INT16_MIN;
-    high = high > probe->best_score ? probe->best_score + 1 : high;
+/* Returns a score in [low, high) that at least `rank` lists reach, and at most `rank + excess` unless they tie, or
+ * else `low`. Fewer than `rank` lists reach `high`. */
+static int32_t find_rank_score(const int16_t *scores, size_t list_count, int32_t low, int32_t high, size_t rank,
+                               size_t excess) {
     while (high - low > 1) {
         int32_t score = high - (high - low > UNIT_SCORE / 4 ? UNIT_SCORE / 8 : (high - low) / 2);
-        size_t count = kernels->count_lists(probe->centroid_scores, list_count, score);
+        size_t count = kernels->count_lists(scores, list_count, score);
         if (count < rank) high = score;
         else if (low = score, count <= rank + excess) break;
     }
@@ -272,7 +272,7 @@ static bool mark_lists(Workspace *workspace, size_t probe_index) {
     float pass_count = probe->probed_count ? PASS_GROWTH * probe->probed_count
                                            : 1 + FIRST_PASS_SHARE * count_required_lists(probe, segment, INFINITY);
     size_t rank = select_minimum(pass_count, required_count);
-    int32_t low = find_rank_score(probe, segment->list_count, probe->probed_from, rank, rank / 16);
+    int32_t low = find_rank_score(probe->centroid_scores, segment->list_count, INT16_MIN, probe->probed_from, rank, rank / 16);
     size_t count = kernels->select_lists(probe->centroid_scores, segment->list_count, low, probe->probed_from,
                                          workspace->lists);
     for (size_t i = 0; i < count; i++) mark_list(workspace, workspace->lists[i], probe_index);
@@ -289,6 +289,8 @@ static void mark_nearest_lists(Workspace *workspace, size_t probe_index) {
     int16_t best_score = kernels->center_scores(probe->centroid_scores, segment->mean_scores,
                                                 segment->list_count, workspace->centered_scores);
     int16_t low = clamp_value(best_score - NEAREST_LIST_MARGIN * UNIT_SCORE, INT16_MIN, INT16_MAX);
+    if (kernels->count_lists(workspace->centered_scores, segment->list_count, low) > MAX_NEAREST_LIST_COUNT)
+        low = find_rank_score(workspace->centered_scores, segment->list_count, low, best_score + 1, MAX_NEAREST_LIST_COUNT, 1);
     size_t count = kernels->select_lists(workspace->centered_scores, segment->list_count, low, INT16_MAX,
                                          workspace->lists);
     for (const uint16_t *list = workspace->lists; list < workspace->lists + count; list++)
@@ -368,8 +370,10 @@ static void search_group(Workspace *workspace, Ranking *rankings, size_t count) 
     for (size_t i = 0; i < count; i++) {
         Probe *probe = &probes[i];
         probe->centroid_scores = workspace->centroid_scores + i * segment->list_count;
-        probe->best_score = kernels->find_best_score(probe->centroid_scores, segment->list_count);
-        int32_t score = find_rank_score(probe, segment->list_count, INT16_MAX, segment->effort.reference_rank, 0);
+        int16_t best_score = kernels->find_best_score(probe->centroid_scores, segment->list_count);
+        probe->probed_from = best_score + (best_score < INT16_MAX);
+        int32_t score = find_rank_score(probe->centroid_scores, segment->list_count, INT16_MIN, probe->probed_from,
+                                        segment->effort.reference_rank, 0);
         probe->reference_score = select_maximum(score * (1.0f / UNIT_SCORE), MIN_SCORE);
     }
     while (true) {
