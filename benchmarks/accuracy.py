@@ -6,7 +6,7 @@ from pathlib import Path
 import numpy as np
 from msgspec import Struct
 
-from benchmarks.corpus import Corpus, Query, QueryKind, parse_document_id
+from benchmarks.corpus import BaseCorpus, Query, QueryKind, parse_document_id
 from benchmarks.ground_truth import QueryScorer, Scores, get_encoder, select_top_scores
 from benchmarks.history import WriteHistory
 from benchmarks.promises import SCORE_TOLERANCE
@@ -33,7 +33,7 @@ class AccuracyChecker:
 
     def __init__(
         self,
-        corpus: Corpus,
+        corpus: BaseCorpus,
         site_numbers: Mapping[str, int],
         history: WriteHistory,
         weights_directory: Path,
@@ -139,7 +139,9 @@ def compute_mean(values: Sequence[float]) -> float | None:
     return float(np.mean(values)) if values else None
 
 
-def compute_ndcg(corpus: Corpus, site_numbers: Mapping[str, int], query: Query, hits: Sequence[Hit]) -> float:
+def compute_ndcg(
+    corpus: BaseCorpus, site_numbers: Mapping[str, int], query: Query, hits: Sequence[Hit]
+) -> float:
     """nDCG@10. The source document has gain 3 and, except for an identifier query, its topic has gain 1.
 
     The ideal ranking assumes nine more documents on that topic, which understates a very small corpus.

@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from benchmarks.accuracy import compute_ndcg
-from benchmarks.corpus import QueryKind, get_corpus
+from benchmarks.corpus import QueryKind
 from benchmarks.history import read_history
 from benchmarks.http_client import NO_RESPONSE
 from benchmarks.measurement import Window
@@ -103,7 +103,7 @@ def _check_record(
 def _rate_relevance(
     records: list[SearchRecord], window: Window, checker: ResponseChecker
 ) -> dict[str, list[float]]:
-    corpus = get_corpus(window.dataset.seed)
+    corpus = window.dataset.get_corpus()
     ndcg = defaultdict(list)
     for kind in QueryKind:
         for record in [record for record in records if record.query.kind == kind][:_NDCG_SAMPLES_PER_KIND]:

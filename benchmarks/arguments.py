@@ -8,7 +8,7 @@ from typing import get_args
 from msgspec.structs import replace
 
 from benchmarks.parallel import Part, count_cores
-from benchmarks.profiles import PROFILES, Dataset, RunOptions, StallModel
+from benchmarks.profiles import PROFILES, CorpusName, Dataset, RunOptions, StallModel
 from tenbridge.protocol.api import Ranking
 
 
@@ -45,6 +45,7 @@ def add_dataset_arguments(parser: argparse.ArgumentParser) -> None:
     group.add_argument("--pairs", dest="training_pairs_per_site", type=parse_count, help="per site")
     group.add_argument("--rounds", dest="round_count", type=int, help="rounds before the bulk load")
     group.add_argument("--seed", type=int, help="corpus seed; tune on one and report on another")
+    group.add_argument("--corpus", choices=get_args(CorpusName))
 
 
 def add_jobs_argument(parser: argparse.ArgumentParser) -> None:

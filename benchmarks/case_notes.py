@@ -5,6 +5,7 @@ It has the interface of the synthetic `Corpus`, and is likewise a function of (s
 
 # ruff: noqa: SIM905
 
+import functools
 import re
 from collections import Counter
 from enum import IntEnum
@@ -180,9 +181,11 @@ class CaseNotes(BaseCorpus):
         notes = self._choose_sentences(cases._replace(note_key=new_keys))
         for position, (template, fields) in zip(long_positions.tolist(), notes, strict=True):
             texts[position] = template.format_map(fields)
-        return (
-            [f"{text}; {self._words_by_frequency[last_word - 1]}" for text in texts] if last_word else texts
-        )
+        suffix = ""
+        while last_word:
+            last_word, rank = divmod(last_word - 1, len(self._words_by_frequency))
+            suffix += f"; {self._words_by_frequency[rank]}"
+        return [text + suffix for text in texts]
 
     def generate_short_queries(
         self, sites: ArrayLike, indices: ArrayLike, styles: Integers, random: np.random.Generator
@@ -268,3 +271,8 @@ class CaseNotes(BaseCorpus):
 
     def _format_name(self, draw: int) -> str:
         return f"{self._first_names[draw & 0x3FFFF]} {self._surnames[draw >> 18 & 0x3FFFF]}"
+
+
+@functools.cache
+def get_case_notes(seed: int) -> CaseNotes:
+    return CaseNotes(seed)

@@ -9,7 +9,6 @@ from benchmarks.accuracy import AccuracyChecker
 from benchmarks.analysis import analyze_searches
 from benchmarks.api import ClusterApi
 from benchmarks.attribution import attribute_slowest_searches, compute_time_budgets, list_traced_searches
-from benchmarks.corpus import get_corpus
 from benchmarks.ground_truth import (
     REQUEST_FILE_NAME,
     TruthRequest,
@@ -54,7 +53,7 @@ class Evaluation:
         write_ground_truth(self._request, directory, missing_sites, self._process_count)
         site_numbers = {name: number for number, name in enumerate(window.site_names)}
         checker = AccuracyChecker(
-            get_corpus(window.dataset.seed), site_numbers, self._history, directory, window.options.ranking
+            window.dataset.get_corpus(), site_numbers, self._history, directory, window.options.ranking
         )
         loaded_scores = select_top_scores(
             [np.load(path) for site in sites for path in find_truth_paths(directory, digest, site)]

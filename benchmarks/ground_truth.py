@@ -12,7 +12,6 @@ from numpy.typing import NDArray
 
 from benchmarks.api import get_weights_path
 from benchmarks.cluster import BenchmarkError
-from benchmarks.corpus import get_corpus
 from benchmarks.parallel import WHOLE_SITE, Part, create_process_pool
 from benchmarks.profiles import Dataset
 from tenbridge import load_encoder
@@ -123,7 +122,7 @@ def write_ground_truth(
 
 
 def _score_documents(request: TruthRequest, directory: Path, site: int, documents: range) -> Scores:
-    corpus = get_corpus(request.dataset.seed)
+    corpus = request.dataset.get_corpus()
     indices = np.setdiff1d(np.arange(documents.start, documents.stop), request.excluded_indices[site])
     searches = []
     for version in set(request.versions):

@@ -14,7 +14,6 @@ from msgspec import Struct
 
 from benchmarks.api import ClusterApi, wait_until
 from benchmarks.cluster import BenchmarkError, Process
-from benchmarks.corpus import get_corpus
 from benchmarks.faults import pause_at_random, send_signal
 from benchmarks.history import check_history_is_complete, read_history
 from benchmarks.load_generator import WARM_UP_S, LoadPlan, SharedState, run_load_process
@@ -224,7 +223,7 @@ class Measurement:
         for site, document_id in random.sample(keys, min(len(keys), _READ_BACK_COUNT)):
             contents = history.find_possible_contents(site, document_id, NEVER, NEVER, put_delay_s=0)
             text = self._api.get_document_text(self._api.cluster.sites[site], document_id)
-            expected_texts = get_corpus(dataset.seed).generate_texts(site, list(contents - {None}))
+            expected_texts = dataset.get_corpus().generate_texts(site, list(contents - {None}))
             if text not in expected_texts and not (text is None and None in contents):
                 yield f"P1: {document_id} of site number {site} holds none of contents={contents}"
 

@@ -27,7 +27,7 @@ from msgspec.structs import replace
 
 from benchmarks.api import ClusterApi
 from benchmarks.cluster import LocalCluster
-from benchmarks.corpus import QueryGenerator, get_corpus
+from benchmarks.corpus import QueryGenerator
 from benchmarks.parallel import create_process_pool
 from benchmarks.preparation import prepare_cluster, wait_until_settled
 from benchmarks.profiles import STALL_FRACTION, Dataset
@@ -86,7 +86,7 @@ def create_requests(directory: Path, dataset: Dataset, is_long: bool) -> list[Si
     )
     model, requests = records[0].active, []
     encoder = load_encoder(data_directory / "models" / f"{model.sha256}.safetensors")
-    generator = QueryGenerator(get_corpus(dataset.seed), dataset.site_sizes, 1)
+    generator = QueryGenerator(dataset.get_corpus(), dataset.site_sizes, 1)
     for index in range(BATCH_COUNT):
         queries = generator.generate_queries(1 if is_long else BATCH_SIZES[index % len(BATCH_SIZES)])
         texts = [query.text for query in queries]

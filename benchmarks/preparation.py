@@ -10,7 +10,7 @@ from msgspec import Struct
 
 from benchmarks.api import ClusterApi, wait_until
 from benchmarks.cluster import BenchmarkError, Cluster
-from benchmarks.corpus import format_document_id, get_corpus
+from benchmarks.corpus import format_document_id
 from benchmarks.parallel import create_process_pool
 from benchmarks.profiles import Dataset
 
@@ -51,7 +51,7 @@ def prepare_cluster(
         state_file.write_bytes(msgspec.json.encode(state))
     if load_bulk and not state.is_loaded:
         ranges = {site: get_bulk_range(dataset, site) for site in range(dataset.site_count)}
-        state.load_documents_per_s = load_documents(api.cluster, dataset.seed, ranges, process_count)
+        state.load_documents_per_s = load_documents(api.cluster, dataset, ranges, process_count)
         time.sleep(_PAUSE_AFTER_LOAD_S)
         state.is_loaded = True
         state_file.write_bytes(msgspec.json.encode(state))
@@ -62,7 +62,11 @@ def get_bulk_range(dataset: Dataset, site: int) -> range:
 
 
 def load_documents(
-    cluster: Cluster, seed: int, ranges: Mapping[int, range], process_count: int, with_metadata: bool = False
+    cluster: Cluster,
+    dataset: Dataset,
+    ranges: Mapping[int, range],
+    process_count: int,
+    with_metadata: bool = False,
 ) -> float:
     """Load the given document indices of each site, and return the documents acknowledged per second."""
     # Ordering by relative position keeps all sites busy until the end.
@@ -76,7 +80,7 @@ def load_documents(
     with create_process_pool(process_count) as pool:
         sites = [site for _, site, _ in tasks]
         blocks = [ranges[site][offset : offset + _TASK_DOCUMENTS] for _, site, offset in tasks]
-        load_block = functools.partial(_load_block, cluster, seed, with_metadata)
+        load_block = functools.partial(_load_block, cluster, dataset, with_metadata)
         for completed, _ in enumerate(pool.map(load_block, sites, blocks)):
             if completed % 50 == 49:
                 print(f"loading: {completed / len(tasks):.0%} after {time.monotonic() - start_time:.0f} s")
@@ -115,8 +119,8 @@ def _find_pending_model(api: ClusterApi) -> str | None:
     return None
 
 
-def _load_block(cluster: Cluster, seed: int, with_metadata: bool, site: int, block: range) -> None:
-    corpus = get_corpus(seed)
+def _load_block(cluster: Cluster, dataset: Dataset, with_metadata: bool, site: int, block: range) -> None:
+    corpus = dataset.get_corpus()
     with ClusterApi(cluster) as api:
         for offset in range(0, len(block), _REQUEST_LINES):
             indices = block[offset : offset + _REQUEST_LINES]
@@ -132,8 +136,8 @@ def _load_block(cluster: Cluster, seed: int, with_metadata: bool, site: int, blo
 
 def _train_model(api: ClusterApi, dataset: Dataset, process_count: int) -> None:
     ranges = {site: range(dataset.count_training_documents(site)) for site in range(dataset.site_count)}
-    load_documents(api.cluster, dataset.seed, ranges, process_count)
-    corpus = get_corpus(dataset.seed)
+    load_documents(api.cluster, dataset, ranges, process_count)
+    corpus = dataset.get_corpus()
     for site, indices in ranges.items():
         pairs = corpus.generate_training_pairs(site, len(indices), dataset.training_pairs_per_site)
         lines = [{"query": query, "document_id": format_document_id(index)} for query, index in pairs]

@@ -4,9 +4,11 @@ from typing import Literal
 
 from msgspec import Struct
 
-from benchmarks.corpus import compute_site_sizes
+from benchmarks.case_notes import get_case_notes
+from benchmarks.corpus import BaseCorpus, compute_site_sizes, get_corpus
 from tenbridge.protocol.api import DEFAULT_RANKING, Ranking
 
+CorpusName = Literal["synthetic", "notes"]
 StallModel = Literal["none", "requests", "pauses", "both"]
 
 STALL_FRACTION = 0.01
@@ -24,10 +26,14 @@ class Dataset(Struct, frozen=True, kw_only=True):
     training_pairs_per_site: int
     round_count: int
     seed: int = 1
+    corpus: CorpusName = "synthetic"
 
     @property
     def site_sizes(self) -> list[int]:
         return compute_site_sizes(self.document_count, self.site_count)
+
+    def get_corpus(self) -> BaseCorpus:
+        return get_case_notes(self.seed) if self.corpus == "notes" else get_corpus(self.seed)
 
     def count_training_documents(self, site: int) -> int:
         return min(self.training_pairs_per_site, self.site_sizes[site])

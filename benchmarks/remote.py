@@ -41,7 +41,7 @@ def load_site(arguments: argparse.Namespace) -> None:
         indices = range(loaded_sizes[arguments.site], indices.stop)
     ranges = {arguments.site: arguments.part.select_indices(indices)}
     cluster = read_cluster(arguments.cluster_file)
-    load_documents(cluster, dataset.seed, ranges, arguments.jobs, arguments.metadata)
+    load_documents(cluster, dataset, ranges, arguments.jobs, arguments.metadata)
 
 
 def monitor_processes(arguments: argparse.Namespace) -> None:

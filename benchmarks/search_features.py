@@ -11,7 +11,7 @@ from typing import Any
 import numpy as np
 
 from benchmarks.api import ClusterApi
-from benchmarks.corpus import SHARE_COUNT, Query, QueryGenerator, QueryKind, format_document_id, get_corpus
+from benchmarks.corpus import SHARE_COUNT, Query, QueryGenerator, QueryKind, format_document_id
 from benchmarks.profiles import Dataset
 from tenbridge.limits import MAX_BATCH_SEARCHES
 
@@ -29,7 +29,7 @@ class FeatureBenchmark:
     def __init__(self, api: ClusterApi, dataset: Dataset, query_count: int) -> None:
         self._api = api
         self._site = api.cluster.sites[0]
-        self._corpus = get_corpus(dataset.seed)
+        self._corpus = dataset.get_corpus()
         generator = QueryGenerator(self._corpus, dataset.site_sizes[:1], dataset.seed)
         queries = generator.generate_queries(100 * _IDENTIFIER_COUNT)
         self._identifier_queries = [query for query in queries if query.kind == QueryKind.IDENTIFIER]

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from benchmarks.corpus import Query, QueryGenerator, compute_zipf_weights, format_document_id, get_corpus
+from benchmarks.corpus import Query, QueryGenerator, compute_zipf_weights, format_document_id
 from benchmarks.profiles import Dataset, RunOptions
 
 SLOT_S = 0.1
@@ -48,7 +48,7 @@ class Workload:
     ) -> None:
         self._options = options
         self._rate = options.rate / partition_count
-        self._corpus = get_corpus(dataset.seed)
+        self._corpus = dataset.get_corpus()
         self._site_sizes = dataset.site_sizes
         self._queries = QueryGenerator(self._corpus, self._site_sizes, run_number, partition)
         self._random = np.random.default_rng([dataset.seed, run_number, partition, 1])

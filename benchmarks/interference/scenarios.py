@@ -146,7 +146,7 @@ class Scenarios:
     def _load_documents(self) -> None:
         first_index = int(time.time()) << 26
         ranges = {0: range(first_index, first_index + self.load_count)}
-        load_documents(self.api.cluster, self.dataset.seed, ranges, self.job_count)
+        load_documents(self.api.cluster, self.dataset, ranges, self.job_count)
 
     def _restart_node(self, node: Process, signal_number: int) -> None:
         self.site.stop_nodes([node], signal_number)

@@ -15,7 +15,7 @@ import numpy as np
 import uvloop
 
 from benchmarks.cluster import Cluster, Site
-from benchmarks.corpus import QueryGenerator, format_document_id, get_corpus
+from benchmarks.corpus import QueryGenerator, format_document_id
 from benchmarks.http_client import ConnectionPool, Request, format_request
 from benchmarks.profiles import Dataset
 from benchmarks.workload import HOT_ID_COUNT, HOT_WRITE_SHARE
@@ -66,7 +66,7 @@ class Traffic:
         self.puts: list[Outcome] = []
         self._cluster = cluster
         self._random = random.Random(dataset.seed)
-        corpus = get_corpus(dataset.seed)
+        corpus = dataset.get_corpus()
         queries = QueryGenerator(corpus, dataset.site_sizes, dataset.seed).generate_queries(_QUERY_COUNT)
         self._queries = itertools.cycle(queries)
         self._texts = corpus.generate_texts(

@@ -1,9 +1,11 @@
 import hashlib
+import re
 from collections import Counter
 
 import numpy as np
 import pytest
 
+from benchmarks.case_notes import CaseNotes
 from benchmarks.corpus import Corpus, QueryGenerator, QueryKind, compute_site_sizes, get_corpus
 
 
@@ -62,3 +64,21 @@ def test_training_queries_hold_synonyms_that_no_document_holds():
     document_words = set(" ".join(corpus.generate_texts(0, range(20_000))).split())
     query_words = " ".join(query for query, _ in corpus.generate_training_pairs(0, 1_000, 1_000)).split()
     assert 0.05 < np.mean([word not in document_words for word in query_words]) < 0.25
+
+
+def test_case_notes_depend_only_on_seed_site_and_index():
+    texts = CaseNotes(1).generate_texts(3, range(100))
+    assert CaseNotes(1).generate_texts([3, 3], [99, 7]) == [texts[99], texts[7]]
+    assert len({texts[7], *CaseNotes(1).generate_texts(2, [7]), *CaseNotes(2).generate_texts(3, [7])}) == 3
+
+
+def test_queries_for_case_notes_are_distinct_and_name_the_account_of_their_source():
+    corpus = CaseNotes(1)
+    generators = [QueryGenerator(corpus, [5_000, 1_000], seed=5, partition=number) for number in (0, 1, 2)]
+    queries = [query for generator in generators for query in generator.generate_queries(500)]
+    assert len({query.text for query in queries}) == len(queries)
+    identifier_queries = [query for query in queries if query.kind == QueryKind.IDENTIFIER]
+    assert identifier_queries
+    for query in identifier_queries:
+        (account,) = re.findall(r"\d{10}", query.text)
+        assert account in corpus.generate_texts(query.site, [query.index])[0]
