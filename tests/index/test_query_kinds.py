@@ -86,7 +86,7 @@ def test_rare_topics_get_their_own_centroids():
 
 
 @pytest.mark.parametrize("group_limits", [(), (((0.3, 0.1),),)])
-def test_segment_of_the_first_format_is_searched(tmp_path, monkeypatch, group_limits):
+def test_segment_of_the_first_format_is_searched_until_it_is_built_again(tmp_path, monkeypatch, group_limits):
     node = IndexedShards(tmp_path, DIMENSION)
     node.add_vectors(create_common_vectors(COMMON_ROW_COUNT, 2))
     node.run_jobs(SAMPLE_QUERIES)
@@ -100,3 +100,5 @@ def test_segment_of_the_first_format_is_searched(tmp_path, monkeypatch, group_li
     assert node.uses_segments()
     for create_queries in (create_common_vectors, create_absent_topic_vectors):
         assert node.measure_recall(create_queries(200, 4)) >= 0.95
+    assert [job.level for job in node.run_jobs(SAMPLE_QUERIES)] == [0]
+    assert not open_segment(path).header.is_outdated

@@ -352,4 +352,4 @@ def _measure_usage(segment: Segment, snapshots: Mapping[int, RowSnapshot]) -> Se
         shard: count_set_bits(snapshot.liveness, header.starts[shard], header.stops[shard])
         for shard, snapshot in snapshots.items()
     }
-    return SegmentUsage(sum(header.stored_counts.values()), sum(live_counts.values()))
+    return SegmentUsage(sum(header.stored_counts.values()), sum(live_counts.values()), header.is_outdated)
