@@ -1,13 +1,12 @@
 import asyncio
-from types import SimpleNamespace
 
 import msgspec
 import pytest
 
 from tenbridge.index.hits import list_hit_rows, select_hits
-from tenbridge.node.search import service
 from tenbridge.node.search.documents import select_documents
 from tenbridge.node.search.merging import join_queries
+from tenbridge.node.search.router import ShardRoutes
 from tenbridge.protocol.documents import Document
 from tenbridge.protocol.search import BatchHits, QueryBatch, SearchOptions, ShardReply
 from tests.index.support import create_vectors
@@ -35,14 +34,13 @@ def test_parts_of_a_batch_keep_the_identifier_hits_with_their_queries(indexed_sh
 def test_another_site_gets_no_row_numbers_of_identifier_hits(indexed_shards, monkeypatch):
     block = create_block(indexed_shards, QUERY)
 
-    def create_search(routes, request, deadline, report):
-        reply = ShardReply(hits=BatchHits(block, None, block, (10,)))
-        return SimpleNamespace(start_fanout=lambda _: report(reply), stop_fanout=None)
+    def start_search(routes, request, deadline, report, now):
+        report(ShardReply(hits=BatchHits(block, None, block, (10,))))
 
     async def run_search():
         return await Node(indexed_shards, 0).start_search().future
 
-    monkeypatch.setattr(service, "SiteSearch", create_search)
+    monkeypatch.setattr(ShardRoutes, "start_search", start_search)
     assert list_hit_rows(asyncio.run(run_search()).hits.identifier_block) == [(0, 0)]
 
 

@@ -14,7 +14,7 @@ from tenbridge.errors import OverloadedError, UnreachableError
 from tenbridge.executor import ScanExecutor
 from tenbridge.fanout.routing import Target
 from tenbridge.index.hits import list_hit_rows, select_hits
-from tenbridge.node.search import documents, local
+from tenbridge.node.search import costs, documents, local
 from tenbridge.node.search.service import MAX_REQUESTS_PER_TURN, SearchService
 from tenbridge.node.state.shards import LocalShards, ShardReplica
 from tenbridge.protocol.documents import Document
@@ -97,6 +97,9 @@ class Node:
     def request_flush(self):
         return len(self.audit_records)
 
+    def estimate_flush_time(self):
+        return 0.0
+
     def call_after_flush(self, mark, timeout_s, callback):
         callback()
 
@@ -128,8 +131,21 @@ class Node:
         return [request for peer in self.network.sites["site-00"] for request in peer.requests]
 
 
-@pytest.fixture
-def run_scenario(indexed_shards, monkeypatch):
+def use_scan_threads(monkeypatch):
+    monkeypatch.setattr(costs, "MAX_LOOP_SCAN_S", -1)
+
+
+def use_event_loop(monkeypatch):
+    """No pause of a loaded machine moves a scan to a thread."""
+    monkeypatch.setattr(
+        costs.LoopBudget, "admit_scan", lambda budget, expected_s, now: costs.MAX_LOOP_SCAN_S > 0
+    )
+    monkeypatch.setattr(local, "MAX_LOOP_HOLD_S", 0.2)
+
+
+@pytest.fixture(params=[use_event_loop, use_scan_threads])
+def run_scenario(indexed_shards, monkeypatch, request):
+    request.param(monkeypatch)
     # After a scan that a loaded machine delays, the node would route the next search to its peers.
     monkeypatch.setattr(Target, "record_service_time", lambda target, sample_s: None)
 
@@ -156,6 +172,7 @@ def test_search_admitted_under_an_outdated_policy_is_not_answered(run_scenario):
 
 def test_search_is_repeated_if_a_hit_is_overwritten_and_erased_during_the_scan(run_scenario, monkeypatch):
     jobs, submit_job = [], ScanExecutor.submit_job
+    use_scan_threads(monkeypatch)
 
     async def scenario(node):
         shards = node.shards
@@ -292,6 +309,7 @@ def test_malformed_vectors_are_refused_and_fail_no_other_search(run_scenario, ve
 
 def test_stalled_local_scan_is_hedged_to_a_peer_and_cancelled(run_scenario, monkeypatch):
     stalled_jobs = []
+    use_scan_threads(monkeypatch)
     monkeypatch.setattr(ScanExecutor, "submit_job", lambda _, job: stalled_jobs.append(job))
 
     async def scenario(node):
@@ -305,6 +323,7 @@ def test_stalled_local_scan_is_hedged_to_a_peer_and_cancelled(run_scenario, monk
 @pytest.mark.parametrize("is_leased", [True, False])
 def test_divided_batch_gives_each_query_its_own_hits(run_scenario, monkeypatch, is_leased):
     monkeypatch.setattr(local, "TIME_SLICE_S", 1e-9)
+    use_scan_threads(monkeypatch)
 
     async def scenario(node):
         node.replicas[1].is_leased = is_leased
@@ -420,6 +439,7 @@ def test_backlog_beyond_one_turn_is_refused_and_the_rest_is_answered(run_scenari
         assert [each.is_admitted for each in node.audit_records] == [True] * len(calls) + [False]
         for call in calls:
             node.check_reply(await call.future)
+        await asyncio.sleep(0)
         node.check_reply(await node.start_search().future)
 
     run_scenario(scenario)
@@ -446,9 +466,8 @@ def test_hits_get_their_documents_while_the_site_waits_for_a_slow_node(
 
 def test_foreign_search_gets_no_hits_if_its_audit_write_fails(run_scenario):
     async def scenario(node):
-        call = node.start_search()
         node.is_writable = False
-        reply = await call.future
+        reply = await node.start_search().future
         assert (reply.failure, reply.hits.block) == ("incomplete", b"")
 
     run_scenario(scenario)

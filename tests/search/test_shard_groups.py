@@ -9,7 +9,8 @@ from msgspec.structs import replace
 from tenbridge.clock import read_clock
 from tenbridge.errors import UnreachableError
 from tenbridge.fanout.routing import create_hedge_policy
-from tenbridge.node.search.router import ShardRoutes, SiteSearch
+from tenbridge.node.search.costs import ScanCosts
+from tenbridge.node.search.router import ShardRoutes
 from tenbridge.protocol.method import Identity
 from tenbridge.protocol.search import (
     CostClass,
@@ -35,13 +36,13 @@ def search_groups(replies, limits=(10,), timeout_s=3600):
         for peer in peers:
             peer.handler = lambda request: replies[request.shards[0]]
         searcher, policy = (
-            SimpleNamespace(counters=SearchCounters(), shards=site),
+            SimpleNamespace(counters=SearchCounters(), shards=site, costs=ScanCosts()),
             create_hedge_policy(CostClass.SHORT, 2, 0.003),
         )
         routes = ShardRoutes(network, replace(site, nodes=tuple(nodes)), searcher, policy)
         request = ShardRequest(QueryBatch(1, "digest-1", b"", limits, SearchOptions()), (), "site-00", None)
         result = asyncio.get_running_loop().create_future()
-        SiteSearch(routes, request, read_clock() + timeout_s, result.set_result).start_fanout(read_clock())
+        routes.start_search(request, read_clock() + timeout_s, result.set_result, read_clock())
         reply = await asyncio.wait_for(result, 30)
         assert not any(peer.open_calls for peer in peers)
         return reply, [len(peer.requests) for peer in peers]

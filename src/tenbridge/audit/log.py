@@ -52,6 +52,7 @@ QUERY_FLUSH_TIMEOUT_S = 8.0
 # A gateway's predecessor may still be draining its requests.
 LOCK_TIMEOUT_S = 15.0
 LOCK_RETRY_INTERVAL_S = 0.1
+_SMOOTHING = 0.05
 
 _encode_record = msgspec.msgpack.Encoder().encode
 # A mark, a deadline and a callback.
@@ -165,6 +166,7 @@ class AuditLog(AuditRecorder):
         # A mark is a count of the records since the start.
         self._last_mark = self._started_mark = self._durable_mark = 0
         self._write_start_time = math.inf
+        self._typical_write_s = 0.0
         self._stall_end_time = -math.inf
         self._flushes: list[tuple[int, asyncio.Future[None]]] = []
         self._waiters: list[_Waiter] = []
@@ -206,6 +208,10 @@ class AuditLog(AuditRecorder):
 
     def is_durable(self, mark: int) -> bool:
         return mark <= self._durable_mark
+
+    def estimate_flush_time(self) -> float:
+        """Return how long a record waits if it has just missed a block, while the disk is not slow."""
+        return max(GROUP_COMMIT_INTERVAL_S, self._typical_write_s) + self._typical_write_s
 
     def call_after_flush(self, mark: int, timeout_s: float, callback: Callable[[], object]) -> None:
         """Call `callback` once `mark` is durable, its write has failed or the timeout has passed.
@@ -320,6 +326,7 @@ class AuditLog(AuditRecorder):
 
     def _finish_write(self, mark: int, error: OSError | None, duration_s: float) -> None:
         self.is_slow = duration_s > _get_slow_duration()
+        self._typical_write_s += _SMOOTHING * (min(duration_s, _get_slow_duration()) - self._typical_write_s)
         if duration_s > STALL_DURATION_S:
             self._stall_end_time = read_clock()
         if error is not None:

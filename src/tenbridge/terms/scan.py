@@ -3,6 +3,7 @@
 A scan is a generator, which yields wherever it may be suspended or stopped.
 """
 
+import math
 import operator
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping
@@ -43,6 +44,7 @@ class ShardScan:
 
     `selection` replaces that of the batch, because the site's policy may restrict it. Any thread may scan.
     `released_fields` is None for the own site, which finds identifiers in every metadata field.
+    A search of the index raises TimeoutError beyond `time_limit_s`. `postings` caches those of `views`.
     """
 
     index: VersionIndex
@@ -53,6 +55,19 @@ class ShardScan:
     views: Mapping[int, TermView]
     readers: Mapping[int, DocumentReader]
     released_fields: frozenset[str] | None
+    time_limit_s: float = math.inf
+    postings: tuple[tuple[memoryview, ...], ...] | None = None
+
+    def limit_time(self, time_limit_s: float, max_unindexed_bytes: int) -> "ShardScan | None":
+        """Return a scan that has nothing left to prepare, or None if that would index too many new rows."""
+        views = self.views.values()
+        if (
+            sum([part.byte_count for view in views for part in view.list_unbuilt_parts()])
+            > max_unindexed_bytes
+        ):
+            return None
+        postings = tuple([view.get_scored_postings() for view in views])
+        return replace(self, time_limit_s=time_limit_s, postings=postings)
 
     def find_hits(self, batch: QueryBatch) -> Steps[BatchHits]:
         """Raises LimitExceededError beyond the read limit."""
@@ -117,19 +132,20 @@ class ShardScan:
         return join_hit_blocks(blocks)
 
     def _search_index(self, snapshots: Snapshots, batch: QueryBatch, limits: tuple[int, ...]) -> Steps[bytes]:
-        scan, lexical = self.unfiltered_scan, None
+        scan, postings, lexical = self.unfiltered_scan, self.postings, None
         if snapshots is not self.snapshots:
             is_exact = self.exact or sum([rows.live_count for rows in snapshots.values()]) <= MAX_EXACT_ROWS
-            scan = self.index.prepare_scan(snapshots, is_exact, scan)
+            scan, postings = self.index.prepare_scan(snapshots, is_exact, scan), None
         if batch.scored_terms:
-            views = [self.views[shard] for shard in snapshots]
-            for part in [part for view in views for part in view.list_unbuilt_parts()]:
-                part.get_scored_postings()
-                yield
-            postings = tuple([view.get_scored_postings() for view in views])
+            if postings is None:
+                views = [self.views[shard] for shard in snapshots]
+                for part in [part for view in views for part in view.list_unbuilt_parts()]:
+                    part.get_scored_postings()
+                    yield
+                postings = tuple([view.get_scored_postings() for view in views])
             lexical = plan_lexical_search(snapshots.values(), postings, batch.scored_terms, limits)
         if not self.exact:
-            return scan.search(batch.vectors, limits, lexical=lexical)
+            return scan.search(batch.vectors, limits, lexical, self.time_limit_s)
         blocks = []
         for index, shard in enumerate(scan.shards):
             shard_lexical = lexical and lexical._replace(postings=(lexical.postings[index],))

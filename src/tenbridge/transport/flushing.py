@@ -15,15 +15,15 @@ class Flusher:
         self._writers.append(write_queue)
         if not self._is_flush_due:
             self._is_flush_due = True
-            asyncio.get_running_loop().call_soon(self._run_writers)
+            asyncio.get_running_loop().call_soon(self.run_writers)
 
     def __enter__(self) -> None:
         self._is_flush_due = True
 
     def __exit__(self, *_: object) -> None:
-        self._run_writers()
+        self.run_writers()
 
-    def _run_writers(self) -> None:
+    def run_writers(self) -> None:
         self._is_flush_due = False
         if writers := self._writers:
             self._writers = []

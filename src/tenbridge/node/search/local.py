@@ -1,4 +1,4 @@
-"""Searches of the replicas that this node hosts. The event loop plans them, and scan threads run them."""
+"""Searches of the replicas that this node hosts. Short scans run in the event loop, and others in threads."""
 
 import asyncio
 import logging
@@ -15,6 +15,7 @@ from tenbridge.errors import TenbridgeError
 from tenbridge.executor import TIME_SLICE_S, Job, ScanExecutor
 from tenbridge.fanout.state import classify_error
 from tenbridge.index.version_index import InvalidVectorError
+from tenbridge.node.search.costs import LoopBudget, ScanCosts
 from tenbridge.node.search.documents import read_hit_documents, select_documents
 from tenbridge.node.search.merging import join_queries
 from tenbridge.node.search.planning import SearchPlan, plan_search
@@ -42,6 +43,10 @@ MAX_READING_THREADS = 2
 MAX_PART_QUERIES = 8
 # A slower scan sends its snapshot's documents, since a changed hit may leave no time for a repetition.
 MAX_DEFERRING_SCAN_S = 0.25
+# A scan that holds the event loop for this long is abandoned, and repeated in a thread.
+MAX_LOOP_HOLD_S = 0.002
+# The new rows that the event loop indexes for a search: those of a few single puts.
+MAX_LOOP_INDEXED_BYTES = 4 * 1024
 
 
 class LocalSearcher:
@@ -49,6 +54,8 @@ class LocalSearcher:
         self.shards = shards
         self.counters = counters
         self.tasks = TaskSet()
+        self.costs = ScanCosts()
+        self._loop_budget = LoopBudget()
         self._verification: asyncio.Task[None] | None = None
         core_count = min(len(os.sched_getaffinity(0)), MAX_SCAN_THREADS)
         self.executors = [
@@ -71,10 +78,59 @@ class LocalSearcher:
     def start_search(
         self, request: ShardRequest, deadline: float, report: Callable[[ShardReply], None]
     ) -> Callable[[], None]:
-        """Return a function that cancels the search. Otherwise `report` is called once, in a later turn."""
+        """Return a function that cancels the search. Otherwise `report` is called once, possibly at once.
+
+        Every scan of this node starts here.
+        """
+        plan = self.create_plan(request, ())
+        if plan.scan is not None and (hits := self._scan_in_loop(request.batch, plan, plan.scan)) is not None:
+            self.count_scans(request, plan)
+            report(self.create_reply(plan, hits, 0.0))
+            return _do_nothing
         search = _LocalSearch(self, request, deadline, report)
-        search.run_plan(())
+        search.run_plan(plan, ())
         return search.cancel
+
+    def create_plan(self, request: ShardRequest, confirmed_shards: tuple[int, ...]) -> SearchPlan:
+        try:
+            return plan_search(self.shards.get_snapshot(), request, confirmed_shards)
+        except TenbridgeError as error:
+            return SearchPlan(failure=classify_error(error))
+
+    def count_scans(self, request: ShardRequest, plan: SearchPlan) -> None:
+        scan_count = len(plan.shards) * len(request.batch.limits)
+        self.counters.shard_scans += scan_count
+        if request.is_hedge:
+            self.counters.hedged_shard_scans += scan_count
+
+    def create_reply(self, plan: SearchPlan, hits: BatchHits, queue_delay_s: float) -> ShardReply:
+        if self.shards.policy.closed_reason:
+            hits = replace(hits, has_lost_data=True)
+        return ShardReply(plan.shards, hits, queue_delay_s, plan.failure, plan.needs_lease)
+
+    def _scan_in_loop(self, batch: QueryBatch, plan: SearchPlan, scan: ShardScan) -> BatchHits | None:
+        """Return None if a thread must run the scan. That also handles the errors, which recur there."""
+        start_time = read_clock()
+        if (
+            not _is_single_step(batch)
+            or _needs_documents(batch, plan.released_fields, MAX_LOOP_HOLD_S)
+            or not self._loop_budget.admit_scan(self.costs.estimate_seconds(batch), start_time)
+        ):
+            return None
+        hits = None
+        try:
+            plan.loop_scan = plan.loop_scan or scan.limit_time(MAX_LOOP_HOLD_S, MAX_LOOP_INDEXED_BYTES)
+            if plan.loop_scan is not None:
+                next(plan.loop_scan.find_hits(batch))
+        except StopIteration as stop:
+            hits = stop.value
+        except (TimeoutError, TenbridgeError, InvalidVectorError):
+            pass
+        duration_s = read_clock() - start_time
+        self._loop_budget.charge_scan(duration_s)
+        if hits is not None:
+            self.costs.record_scan(batch, duration_s)
+        return hits
 
 
 class _LocalSearch:
@@ -88,28 +144,33 @@ class _LocalSearch:
         self._searcher = searcher
         self._request = request
         self._deadline = deadline
-        self._report = report
-        self._operations: list[Job[BatchHits] | asyncio.Task[None] | asyncio.Handle] = []
+        self._report: Callable[[ShardReply], None] | None = report
+        self._operations: list[Job[BatchHits] | asyncio.Task[None]] = []
         self._results: dict[int, BatchHits] = {}
         self._queue_delay_s = math.inf
 
-    def run_plan(self, confirmed_shards: tuple[int, ...]) -> None:
-        try:
-            plan = plan_search(self._searcher.shards.get_snapshot(), self._request, confirmed_shards)
-        except TenbridgeError as error:
-            plan = SearchPlan(failure=classify_error(error))
+    def run_plan(self, plan: SearchPlan, confirmed_shards: tuple[int, ...]) -> None:
         if plan.unconfirmed_shards:
             confirmation = self._confirm_shards(plan.unconfirmed_shards, confirmed_shards)
             self._operations = [self._searcher.tasks.spawn(confirmation, "confirm shards for a search")]
         elif plan.scan is None:
-            reply = ShardReply(
-                plan.shards, BatchHits(), 0.0, plan.failure, plan.needs_lease, plan.superseding_record
+            self._send_reply(
+                ShardReply(
+                    plan.shards, BatchHits(), 0.0, plan.failure, plan.needs_lease, plan.superseding_record
+                )
             )
-            self._operations = [asyncio.get_running_loop().call_soon(self._send_reply, reply)]
         else:
             self._submit_scan(plan, plan.scan)
 
     def cancel(self) -> None:
+        # The caller refers to this search, so `_report` would keep both for the garbage collector.
+        self._report = None
+        self._cancel_operations()
+
+    def _plan_again(self, confirmed_shards: tuple[int, ...]) -> None:
+        self.run_plan(self._searcher.create_plan(self._request, confirmed_shards), confirmed_shards)
+
+    def _cancel_operations(self) -> None:
         while self._operations:
             self._operations.pop().cancel()
 
@@ -120,18 +181,15 @@ class _LocalSearch:
         except TenbridgeError as error:
             self._send_reply(ShardReply(failure=classify_error(error)))
         else:
-            self.run_plan(confirmed_shards + shards)
+            self._plan_again(confirmed_shards + shards)
 
     def _submit_scan(self, plan: SearchPlan, scan: ShardScan) -> None:
-        request, batch, counters = self._request, self._request.batch, self._searcher.counters
-        scan_count = len(plan.shards) * len(batch.limits)
-        counters.shard_scans += scan_count
-        if request.is_hedge:
-            counters.hedged_shard_scans += scan_count
+        request, batch, costs = self._request, self._request.batch, self._searcher.costs
+        self._searcher.count_scans(request, plan)
         executor = self._searcher.select_executor(batch)
         self._operations = []
-        for index, part in enumerate(_divide_batch(batch, scan, executor.thread_count)):
-            steps = _scan_shards(part, scan, plan.released_fields, read_clock())
+        for index, part in enumerate(_divide_batch(batch, scan, costs, executor.thread_count)):
+            steps = _scan_shards(part, scan, costs, read_clock())
             callback = partial(self._collect_part, plan, index)
             job = Job(steps, request.calling_site, self._deadline, callback, user=batch.user)
             self._operations.append(job)
@@ -147,10 +205,7 @@ class _LocalSearch:
             self._results[index] = result
             if len(self._results) == len(self._operations):
                 hits = join_queries([self._results[index] for index in range(len(self._results))])
-                shards = self._searcher.shards
-                if shards.policy.closed_reason:
-                    hits = replace(hits, has_lost_data=True)
-                self._send_reply(ShardReply(plan.shards, hits, delay_s, plan.failure, plan.needs_lease))
+                self._send_reply(self._searcher.create_reply(plan, hits, delay_s))
         elif isinstance(result, InvalidVectorError):
             self._handle_invalid_vector(result)
         elif isinstance(result, TenbridgeError):
@@ -165,22 +220,43 @@ class _LocalSearch:
             self._send_reply(ShardReply(failure="incomplete"))
         else:
             # The row was erased during the scan, whose snapshot lacks any row that has replaced it.
-            self.cancel()
+            self._cancel_operations()
             self._results.clear()
-            self.run_plan(())
+            self._plan_again(())
 
     def _send_reply(self, reply: ShardReply) -> None:
+        report = self._report
         self.cancel()
-        self._report(reply)
+        if report is not None:
+            report(reply)
 
 
-def _divide_batch(batch: QueryBatch, scan: ShardScan, thread_count: int) -> list[QueryBatch]:
+def _do_nothing() -> None:
+    pass
+
+
+def _is_single_step(batch: QueryBatch) -> bool:
+    """Return whether the scan is one search of the index, which obeys a time limit."""
+    options = batch.options
+    return not (batch.identifiers or options.exact or options.selection is not None)
+
+
+def _needs_documents(batch: QueryBatch, released_fields: frozenset[str] | None, scan_s: float) -> bool:
+    if released_fields is not None:
+        return bool(released_fields)
+    return not batch.options.defers_documents or scan_s >= MAX_DEFERRING_SCAN_S
+
+
+def _divide_batch(
+    batch: QueryBatch, scan: ShardScan, costs: ScanCosts, thread_count: int
+) -> list[QueryBatch]:
     """Return parts for several threads, so that a large batch takes no longer than a small one."""
     query_count = len(batch.limits)
     if query_count == 1:
         return [batch]
+    expected_s = max(scan.unfiltered_scan.estimate_seconds(batch.limits), costs.estimate_seconds(batch))
     part_count = min(
-        math.ceil(scan.unfiltered_scan.estimate_seconds(batch.limits) / TIME_SLICE_S),
+        math.ceil(expected_s / TIME_SLICE_S),
         # Each part would evaluate the selection again.
         max(1 if scan.selection else thread_count, math.ceil(query_count / MAX_PART_QUERIES)),
         query_count,
@@ -192,11 +268,14 @@ def _divide_batch(batch: QueryBatch, scan: ShardScan, thread_count: int) -> list
 
 
 def _scan_shards(
-    batch: QueryBatch, scan: ShardScan, released_fields: frozenset[str] | None, snapshot_time: float
+    batch: QueryBatch, scan: ShardScan, costs: ScanCosts, snapshot_time: float
 ) -> Steps[BatchHits]:
+    start_time = read_clock()
     hits = yield from scan.find_hits(batch)
-    defers_documents = batch.options.defers_documents and read_clock() - snapshot_time < MAX_DEFERRING_SCAN_S
-    if defers_documents if released_fields is None else not released_fields:
+    now = read_clock()
+    if _is_single_step(batch):
+        costs.record_scan(batch, now - start_time)
+    if not _needs_documents(batch, scan.released_fields, now - snapshot_time):
         return hits
-    read_documents = partial(read_hit_documents, scan, released_fields)
+    read_documents = partial(read_hit_documents, scan, scan.released_fields)
     return replace(hits, documents=select_documents(batch, hits, read_documents))

@@ -1,6 +1,7 @@
 """Decides which of this node's replicas may serve a request, and what the caller may see of them."""
 
 from dataclasses import dataclass, field
+from operator import attrgetter
 
 from tenbridge.clock import read_clock
 from tenbridge.fanout.state import combine_failures
@@ -13,12 +14,15 @@ from tenbridge.terms.scan import ShardScan
 
 MAX_CACHED_PLANS = 256
 
+_get_expiry = attrgetter("expiry")
+
 
 @dataclass(slots=True)
 class SearchPlan:
     """`shards` can serve now, `unconfirmed_shards` must confirm their log first, and the rest have `failure`.
 
     `scan` is None for a version probe. `released_fields` is None for whole documents.
+    `loop_scan` caches the variant of `scan` for the event loop.
     """
 
     shards: tuple[int, ...] = ()
@@ -27,6 +31,7 @@ class SearchPlan:
     needs_lease: bool = False
     superseding_record: Signed | None = None
     scan: ShardScan | None = None
+    loop_scan: ShardScan | None = None
     released_fields: frozenset[str] | None = None
     leases: list[ReadLease] = field(default_factory=list)
 
@@ -49,10 +54,11 @@ def plan_search(node: NodeSnapshot, request: ShardRequest, confirmed_shards: tup
         request.shards,
     )
     plan = node.plans.get(key)
-    if not isinstance(plan, SearchPlan) or read_clock() >= min([lease.expiry for lease in plan.leases]):
-        plan = _create_plan(node, request, ())
-        if plan.shards == request.shards and len(node.plans) < MAX_CACHED_PLANS:
-            node.plans[key] = plan
+    if isinstance(plan, SearchPlan) and read_clock() < min(map(_get_expiry, plan.leases)):
+        return plan
+    plan = _create_plan(node, request, ())
+    if plan.shards == request.shards and len(node.plans) < MAX_CACHED_PLANS:
+        node.plans[key] = plan
     return plan
 
 

@@ -14,7 +14,14 @@ from tenbridge.fanout.routing import BatchCostMeter, HedgePolicy, Route, Target
 from tenbridge.fanout.state import Attempt, AttemptKind, Subrequest, combine_failures
 from tenbridge.node.search.local import LocalSearcher
 from tenbridge.node.search.merging import merge_shards
-from tenbridge.protocol.search import SEARCH_SHARDS, SEARCH_SHARDS_BULK, Failure, ShardReply, ShardRequest
+from tenbridge.protocol.search import (
+    SEARCH_SHARDS,
+    SEARCH_SHARDS_BULK,
+    Failure,
+    QueryBatch,
+    ShardReply,
+    ShardRequest,
+)
 from tenbridge.protocol.versions import Signed
 from tenbridge.transport.network import Network
 
@@ -32,6 +39,22 @@ class _LocalLink:
     round_trip_s = 0.0
 
 
+class _LocalAttempt:
+    """Holds the reply of a scan that has run in the event loop. Any later one goes to `report`."""
+
+    __slots__ = ("reply", "report")
+
+    def __init__(self) -> None:
+        self.reply: ShardReply | None = None
+        self.report: Callable[[ShardReply], None] | None = None
+
+    def receive_reply(self, reply: ShardReply) -> None:
+        if self.report is None:
+            self.reply = reply
+        else:
+            self.report(reply)
+
+
 class ShardRoutes:
     """The routes of one cost class. Shards that have the same replica nodes share a route."""
 
@@ -40,47 +63,80 @@ class ShardRoutes:
     ) -> None:
         self.network = network
         self.searcher = searcher
-        self.cost_meter = BatchCostMeter()
+        self._cost_meter, self._hit_meter = BatchCostMeter(), BatchCostMeter()
         self.local_target = Target(network.identity.name, _LocalLink(), lambda: None)
         self.routes = create_shard_routes(network, site, policy, self.local_target)
         # Shard 0 alone decides whether the site has retired a version, so a version probe asks only it.
         self.probe_routes: list[tuple[Shards, Route]] = [
             ((0,), Route(self.routes[0][1].targets, policy, self.local_target))
         ]
+        # The requests to other nodes must leave before a scan occupies the event loop.
+        self.routes.sort(key=lambda each: self.local_target in each[1].targets)
 
-    def estimate_hedge_time(self) -> float:
-        """Return the time from the start of a typical search until its last shards are due for a hedge."""
-        return max(
-            [
-                route.compute_hedge_delay() + min([target.link.round_trip_s for target in route.targets])
-                for _, route in self.routes
-            ]
-        )
+    def compute_relative_cost(self, batch: QueryBatch) -> float:
+        """Every node of a site holds about as many rows, so the own scans predict those of the peers."""
+        if not batch.limits:
+            return 1.0
+        if batch.options.exact or batch.options.selection is not None:
+            return self._hit_meter.compute_relative_cost(sum(batch.limits))
+        return self._cost_meter.compute_relative_cost(int(1e6 * self.searcher.costs.estimate_seconds(batch)))
+
+    def estimate_hedge_time(self, batch: QueryBatch) -> float:
+        """Return the time from the start of a search until its last shards are due for a hedge."""
+        relative_cost, hedge_time_s = self.compute_relative_cost(batch), 0.0
+        for _, route in self.routes:
+            round_trip_s = min([target.link.round_trip_s for target in route.targets])
+            hedge_time_s = max(hedge_time_s, route.compute_hedge_delay(relative_cost) + round_trip_s)
+        return hedge_time_s
+
+    def start_search(
+        self, request: ShardRequest, deadline: float, report: Callable[[ShardReply], None], now: float
+    ) -> Callable[[], None] | None:
+        """Search all shards, as `SiteSearch` does. Return the function that cancels it, unless it has ended.
+
+        A node that scans all shards in its event loop needs no fan-out.
+        """
+        (shards, route), target = self.routes[0], self.local_target
+        relative_cost, started_scan = self.compute_relative_cost(request.batch), None
+        if len(self.routes) == 1 and request.batch.limits and route.select_target(now) is target:
+            attempt = _LocalAttempt()
+            cancel = self.searcher.start_search(
+                replace(request, shards=shards), deadline, attempt.receive_reply
+            )
+            if attempt.reply is not None and attempt.reply.failure is None:
+                route.request_count += 1
+                route.record_reply(target, now, read_clock(), relative_cost)
+                report(attempt.reply)
+                return None
+            started_scan = attempt, cancel
+        shard_routes = self.probe_routes if request.batch.is_version_probe else self.routes
+        search = SiteSearch(self, shard_routes, request, relative_cost, deadline, report, started_scan)
+        search.start_fanout(now)
+        return search.stop_fanout
 
 
 class SiteSearch(FanoutDriver[Shards, ShardReply]):
-    """Gives `report` the merged hits of all shards, or a failure. The `shards` of `request` are ignored.
+    """Gives `report` the merged hits of the shards of `shard_routes`, or a failure.
 
-    With `shard_routes`, only those shards are searched.
+    The `shards` of `request` are ignored. A `started_scan` is the first attempt of the only route.
     """
 
     def __init__(
         self,
         routes: ShardRoutes,
+        shard_routes: list[tuple[Shards, Route]],
         request: ShardRequest,
+        relative_cost: float,
         deadline: float,
         report: Callable[[ShardReply], None],
-        shard_routes: list[tuple[Shards, Route]] | None = None,
+        started_scan: tuple[_LocalAttempt, Callable[[], None]] | None = None,
     ) -> None:
-        limits = request.batch.limits
-        if shard_routes is None:
-            shard_routes = routes.probe_routes if request.batch.is_version_probe else routes.routes
         self._subrequests = [Subrequest(shards, route) for shards, route in shard_routes]
-        relative_cost = routes.cost_meter.compute_relative_cost(sum(limits)) if limits else 1.0
         super().__init__(routes.network, self._subrequests, relative_cost, deadline)
         self._routes = routes
         self._request = request
         self._report = report
+        self._started_scan = started_scan
         self._replies: list[ShardReply] = []
         self._queue_delay_s = 0.0
         self._superseding_record: Signed | None = None
@@ -97,6 +153,13 @@ class SiteSearch(FanoutDriver[Shards, ShardReply]):
         while self._document_searches:
             self._document_searches.pop().stop_fanout()
 
+    def send_first_attempts(self, now: float) -> None:
+        if self._started_scan is None:
+            super().send_first_attempts(now)
+        else:
+            self._subrequests[0].route.request_count += 1
+            self._add_attempt(self._subrequests[0], self._routes.local_target, AttemptKind.FIRST, now)
+
     def send_attempt(self, attempt: Attempt[Shards]) -> Callable[[], object]:
         routes, kind, shards = self._routes, attempt.kind, attempt.subrequest.unit
         request = replace(self._request, shards=shards)
@@ -107,10 +170,24 @@ class SiteSearch(FanoutDriver[Shards, ShardReply]):
             routes.searcher.counters.shard_failovers += len(shards)
             request = replace(request, wait_for_lease=kind is AttemptKind.RETRY)
         if attempt.target is routes.local_target:
-            return routes.searcher.start_search(request, self.deadline, partial(self.handle_result, attempt))
+            return self._send_local_attempt(request, partial(self.handle_result, attempt))
         return self.call_target(
             attempt, SEARCH_SHARDS_BULK if request.batch.options.is_bulk else SEARCH_SHARDS, request
         )
+
+    def _send_local_attempt(
+        self, request: ShardRequest, report: Callable[[ShardReply], None]
+    ) -> Callable[[], object]:
+        if self._started_scan is None:
+            self._routes.network.flusher.run_writers()
+            attempt = _LocalAttempt()
+            cancel = self._routes.searcher.start_search(request, self.deadline, attempt.receive_reply)
+        else:
+            (attempt, cancel), self._started_scan = self._started_scan, None
+        if attempt.reply is not None:
+            return asyncio.get_running_loop().call_soon(report, attempt.reply).cancel
+        attempt.report = report
+        return cancel
 
     def record_reply(self, attempt: Attempt[Shards], reply: ShardReply, now: float) -> None:
         self._queue_delay_s = max(self._queue_delay_s, reply.queue_delay_s)
@@ -164,7 +241,9 @@ class SiteSearch(FanoutDriver[Shards, ShardReply]):
         while self._deferring_routes:
             index, route = self._deferring_routes.popitem()
             report, shard_routes = partial(self._replace_reply, index), [(self._replies[index].shards, route)]
-            search = SiteSearch(self._routes, request, self.deadline, report, shard_routes)
+            search = SiteSearch(
+                self._routes, shard_routes, request, self._relative_cost, self.deadline, report
+            )
             self._document_searches.append(search)
             search.start_fanout(read_clock())
 

@@ -20,7 +20,7 @@ from tenbridge.node.search.documents import read_live_rows
 from tenbridge.node.search.local import LocalSearcher
 from tenbridge.node.search.merging import append_empty_queries
 from tenbridge.node.search.readiness import ReadinessMonitor
-from tenbridge.node.search.router import DEADLINE_FRACTION, ShardRoutes, SiteSearch
+from tenbridge.node.search.router import DEADLINE_FRACTION, ShardRoutes
 from tenbridge.node.state.policy import PolicyService
 from tenbridge.node.state.rollout import SiteControl
 from tenbridge.node.state.shards import LocalShards
@@ -49,6 +49,8 @@ from tenbridge.transport.server import translate_error
 # Bounds the queue in the sockets, where a request's deadline does not run. Without it, an overloaded node
 # answers only requests that their callers have given up (journal/search-path.md).
 MAX_REQUESTS_PER_TURN = 128
+# The end of a turn is observed only from this count on, because that costs a further turn.
+_WATCHED_REQUEST_COUNT = 16
 # The part of a call's remaining time for which its reply may wait for the audit record.
 RECORD_WAIT_FRACTION = 0.1
 
@@ -95,10 +97,10 @@ class SearchService:
         network.register_callback(GET_SEARCH_COUNTERS, lambda call, _: call.reply(searcher.counters))
 
     def _count_request(self) -> None:
-        if not self._turn_request_count:
-            asyncio.get_running_loop().call_soon(self._reset_request_count)
         self._turn_request_count += 1
-        if self._turn_request_count > MAX_REQUESTS_PER_TURN:
+        if self._turn_request_count == _WATCHED_REQUEST_COUNT:
+            asyncio.get_running_loop().call_soon(self._reset_request_count)
+        elif self._turn_request_count > MAX_REQUESTS_PER_TURN:
             raise OverloadedError(f"more than {MAX_REQUESTS_PER_TURN} searches waited for the event loop")
 
     def _reset_request_count(self) -> None:
@@ -124,7 +126,9 @@ class SearchService:
         if request.tie is not None and request.tie.is_backup:
             start = partial(self._search_site, call, request, routes)
             on_drop = partial(self._record_dropped_request, call, request)
-            self._backups.hold_backup(call, request.tie, routes.estimate_hedge_time(), start, on_drop)
+            # The partner cancels the backup with its reply, which waits for an audit record.
+            delay_s = routes.estimate_hedge_time(batch) + self._audit.estimate_flush_time()
+            self._backups.hold_backup(call, request.tie, delay_s, start, on_drop)
         else:
             self._search_site(call, request, routes)
 
@@ -150,9 +154,7 @@ class SearchService:
         shard_request = ShardRequest(batch, (), call.caller.site, policy_revision, is_backup)
         now = read_clock()
         deadline = now + DEADLINE_FRACTION * (call.deadline - now)
-        search = SiteSearch(routes, shard_request, deadline, send_reply)
-        call.on_cancel = search.stop_fanout
-        search.start_fanout(now)
+        call.on_cancel = routes.start_search(shard_request, deadline, send_reply, now)
 
     def _admit_foreign_batch(self, caller: Identity, request: SiteRequest) -> int:
         """Return how many of the batch's first queries are served."""
@@ -216,6 +218,8 @@ class SearchService:
     def _send_reply(
         self, call: IncomingCall, request: SiteRequest, refused_count: int, result: ShardReply
     ) -> None:
+        if not call.is_open:
+            return
         checks_readiness = request.batch.options.checks_readiness
         is_foreign = call.caller.site != self._site_name
         if result.hits.has_lost_data or (checks_readiness and self._is_refusing(call.caller.site)):

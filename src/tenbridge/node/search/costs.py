@@ -1,0 +1,60 @@
+"""What scans cost on this node, and how much of that its event loop may take."""
+
+from tenbridge.protocol.search import QueryBatch
+
+# A hand-off to a thread costs about 0.2 ms of CPU, which matters only for a scan that is shorter than this.
+MAX_LOOP_SCAN_S = 0.001
+# Beyond this share of the event loop, scans move to threads, so a burst uses all cores.
+LOOP_SCAN_SHARE = 0.5
+MAX_SAVED_LOOP_TIME_S = 0.004
+_SMOOTHING = 0.1
+# Clipping keeps one pause of the process from raising the estimates for long.
+_MAX_SAMPLE_RATIO = 3.0
+
+
+class ScanCosts:
+    """The recent time per query of the scans without a selection, by order of magnitude of k and terms.
+
+    Any thread may use it: a race loses only a sample.
+    """
+
+    def __init__(self) -> None:
+        self._seconds: dict[int, float] = {}
+
+    def estimate_seconds(self, batch: QueryBatch) -> float:
+        """A query of a new kind counts as free."""
+        seconds, total_s = self._seconds, 0.0
+        for key in _classify_queries(batch):
+            total_s += seconds.get(key, 0.0)
+        return total_s
+
+    def record_scan(self, batch: QueryBatch, duration_s: float) -> None:
+        """The batch's queries share the error in proportion to their estimates."""
+        seconds, keys, expected_s = self._seconds, _classify_queries(batch), 0.0
+        for key in keys:
+            expected_s += seconds.setdefault(key, duration_s / len(keys) or 1e-6)
+        factor = 1 + _SMOOTHING * (min(duration_s / expected_s, _MAX_SAMPLE_RATIO) - 1)
+        for key in set(keys):
+            seconds[key] *= factor
+
+
+def _classify_queries(batch: QueryBatch) -> list[int]:
+    keys, terms = [], batch.scored_terms
+    for index, limit in enumerate(batch.limits):
+        keys.append(limit.bit_length() << 8 | (len(terms[index]).bit_length() if terms else 0))
+    return keys
+
+
+class LoopBudget:
+    """A token bucket of the event loop's time."""
+
+    def __init__(self) -> None:
+        self._saved_s = self._refill_time = 0.0
+
+    def admit_scan(self, expected_s: float, now: float) -> bool:
+        earned_s, self._refill_time = LOOP_SCAN_SHARE * (now - self._refill_time), now
+        self._saved_s = min(self._saved_s + earned_s, MAX_SAVED_LOOP_TIME_S)
+        return expected_s <= MAX_LOOP_SCAN_S and expected_s < self._saved_s
+
+    def charge_scan(self, duration_s: float) -> None:
+        self._saved_s -= duration_s
