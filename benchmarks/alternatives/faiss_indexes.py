@@ -46,9 +46,15 @@ class FastScanShard(FaissShard):
         ]
 
     def search(self, queries: np.ndarray, limit: int, effort: tuple[int, ...]) -> np.ndarray:
+        return self._run_search(queries, limit, effort)[0]
+
+    def find_rows(self, queries: np.ndarray, limit: int, effort: tuple[int, ...]) -> np.ndarray:
+        return self._run_search(queries, limit, effort)[1]
+
+    def _run_search(self, queries: np.ndarray, limit: int, effort: tuple[int, ...]) -> tuple[np.ndarray, ...]:
         self._lists.nprobe, depth = effort
         self._index.k_factor = max(1.0, depth / limit)
-        return self._index.search(queries, limit)[0]
+        return self._index.search(queries, limit)
 
 
 class HnswShard(FaissShard):

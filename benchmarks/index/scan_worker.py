@@ -17,9 +17,10 @@ import numpy as np
 
 from benchmarks.index.scan_queries import Search
 from benchmarks.index.scan_site import build_segments, build_terms, link_files, open_vector_index
-from benchmarks.index.sites import SHARD_COUNT, create_snapshot, select_scores
+from benchmarks.index.sites import SHARD_COUNT, create_snapshot, parse_vector_index, select_scores
 from tenbridge.encoder.lexical import LexicalModel
 from tenbridge.encoder.loading import load_encoder
+from tenbridge.index.hits import select_hits
 from tenbridge.protocol.search import QueryBatch, SearchOptions
 from tenbridge.terms.scan import ShardScan
 from tenbridge.terms.shard_terms import ShardTerms
@@ -112,24 +113,32 @@ class OpenSite:
         return results
 
     def compute_exact_scores(self, searches: Sequence[Search], thread_count: int) -> list[np.ndarray]:
+        return [np.array([hit[2] for hit in hits]) for hits in self._find_hits(searches, True, thread_count)]
+
+    def find_rows(self, searches: Sequence[Search], is_exact: bool, thread_count: int) -> list[list[int]]:
+        """Return the document indexes of each search's hits."""
+        results = self._find_hits(searches, is_exact, thread_count)
+        return [[parse_vector_index(hit[1]) for hit in hits] for hits in results]
+
+    def _find_hits(self, searches: Sequence[Search], is_exact: bool, thread_count: int) -> list[list[tuple]]:
         groups: dict[tuple[float, bool], list[int]] = {}
         for index, search in enumerate(searches):
             groups.setdefault((search.live_share, search.is_hybrid), []).append(index)
         tasks = [
-            (self.get_scan(live_share, True), indexes[start : start + _EXACT_BATCH_SIZE])
+            (self.get_scan(live_share, is_exact), indexes[start : start + _EXACT_BATCH_SIZE])
             for (live_share, _), indexes in groups.items()
             for start in range(0, len(indexes), _EXACT_BATCH_SIZE)
         ]
 
-        def run_task(scan: ShardScan, indexes: list[int]) -> dict[int, np.ndarray]:
+        def run_task(scan: ShardScan, indexes: list[int]) -> dict[int, list[tuple]]:
             batch = self.create_batch([searches[index] for index in indexes])
-            return dict(zip(indexes, select_scores([run_scan(scan, batch)], batch.limits), strict=True))
+            return dict(zip(indexes, select_hits([run_scan(scan, batch)], batch.limits), strict=True))
 
-        scores: dict[int, np.ndarray] = {}
+        hits: dict[int, list[tuple]] = {}
         with ThreadPoolExecutor(thread_count) as pool:
             for result in pool.map(lambda task: run_task(*task), tasks):
-                scores |= result
-        return [scores[index] for index in range(len(searches))]
+                hits |= result
+        return [hits[index] for index in range(len(searches))]
 
 
 def run_scan(scan: ShardScan, batch: QueryBatch) -> bytes:
