@@ -6,7 +6,6 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from tenbridge.gateway.search.queries import DEFAULT_TIMEOUT_MS
-from tenbridge.terms.scan import MAX_READ_COUNT
 from tests.known_issues.support import SETTINGS, SINGLE_NODE, KnownIssueError, detect_known_issue
 from tests.process.support import Gateway, put_texts, repeat_in_background
 from tests.terms.support import TermShard, matches_term
@@ -31,17 +30,6 @@ def test_term_searches_succeed_during_a_bulk_load_of_numbers(start_cluster):
         list(executor.map(load_documents, range(4)))
     with detect_known_issue():
         assert not any(codes), codes
-
-
-@pytest.mark.xfail(reason="the term index has no positions", raises=KnownIssueError, strict=True)
-def test_phrase_with_more_candidates_than_the_read_limit_is_answered(start_cluster):
-    cluster = start_cluster(settings=SETTINGS, sites=1, **SINGLE_NODE)
-    texts = dict.fromkeys(map(str, range(MAX_READ_COUNT + 1_000)), "mule ring report")
-    put_texts(cluster, texts | {"match": "ring mule"})
-    response = Gateway(cluster).search("mule", terms=["ring mule"], timeout_ms=60_000)
-    assert response.get("code") in (None, "limit_exceeded"), response
-    with detect_known_issue():
-        assert [hit["id"] for hit in response.get("hits", ())] == ["match"]
 
 
 @pytest.mark.xfail(reason="`9 500` may be two numbers", raises=AssertionError, strict=True)

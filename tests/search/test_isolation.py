@@ -77,7 +77,7 @@ def test_read_limit_fails_only_the_search_that_exceeds_it(cluster):
     documents = [
         {
             "id": f"giant-{index}",
-            "text": "mule ring at branch 500, sort code 20-45-77",
+            "text": "mule ring at O'Neil branch 500, sort code 20-45-77",
             "metadata": {"case_id": "giant"},
         }
         for index in range(2 * MAX_READ_COUNT + 2_000)
@@ -87,7 +87,8 @@ def test_read_limit_fails_only_the_search_that_exceeds_it(cluster):
     searches = [
         {"query": "ring forged payslip", "k": 1},
         {"query": "mule ring", "k": 3},
-        {"query": "mule ring", "k": 3, "terms": ["ring mule"]},
+        # Only the documents can exclude a phrase with a key of two words.
+        {"query": "mule ring", "k": 3, "terms": ["oneil mule"]},
     ]
     result, grouped, failed = cluster.create_client().search_batch(searches, **options)
     assert [hit.metadata.get("case_id") for hit in grouped.response.hits] == ["giant", None]

@@ -1,8 +1,8 @@
 """Lookups in built and merged segments, against the keys that each row was given."""
 
-import itertools
 import random
 from array import array
+from itertools import pairwise
 
 import msgspec
 import numpy as np
@@ -23,7 +23,7 @@ VALUES = ["O'Dwyer", "odwyer", "1,250.00", "EUR950", "EUR 950", "4417 1234", "44
 
 def create_segments(documents, liveness, is_merged):
     bounds, segments = [0, 1, 70, 2_500, 2_500, len(documents)], []
-    for start, stop in itertools.pairwise(bounds):
+    for start, stop in pairwise(bounds):
         rows = tuple(row for row in range(start, stop) if row % 7 or liveness[row // 8] >> row % 8 & 1)
         records = tuple(msgspec.msgpack.encode(documents[row]) for row in rows)
         segments.append(
@@ -103,8 +103,21 @@ def test_word_sequences_keep_every_row_with_the_phrase(index_documents):
     assert match_count > 500
 
 
-@pytest.mark.parametrize(("phrase", "max_share"), [("review case", 0.02), ("was review case", 0.001)])
-def test_word_sequences_exclude_nearly_all_rows_without_the_phrase(index_documents, phrase, max_share):
+def test_word_sequences_keep_the_phrases_of_long_rows_whose_codes_collide(index_documents):
+    generator = random.Random(4)
+    words = [generator.choices(WORDS, k=300) for _ in range(2_600)]
+    live_rows, find_rows = index_documents([Document("id", " ".join(each)) for each in words])
+    pairs = [set(pairwise(each)) for each in words]
+    for _ in range(20):
+        pair = tuple(generator.choices(WORDS, k=2))
+        expected_rows = {row for row in live_rows if pair in pairs[row]}
+        assert expected_rows <= set(
+            find_rows(native.select_phrase_rows, array("Q", hash_term(" ".join(pair))).tobytes())
+        )
+
+
+@pytest.mark.parametrize("phrase", ["review case", "was review case", "may the"])
+def test_word_sequences_exclude_nearly_all_rows_without_the_phrase(index_documents, phrase):
     _, find_rows = index_documents([Document("id", "the case was sent for review on 5 May")] * ROW_COUNT)
     rows = find_rows(native.select_phrase_rows, array("Q", hash_term(phrase)).tobytes())
-    assert len(rows) <= max_share * ROW_COUNT
+    assert len(rows) <= 0.001 * ROW_COUNT

@@ -35,7 +35,7 @@ def search(tmp_path_factory):
             [
                 Document(
                     str(row),
-                    "b a" if row % 100 else "a b",
+                    "b a O'Neil" if row % 100 else "a b O'Neil",
                     msgspec.json.encode({"n": row, "case_id": row % 20}),
                 )
                 for row in range(start, start + 10_000)
@@ -85,15 +85,16 @@ def test_grouping_returns_the_best_rows_of_the_best_cases(search):
 
 
 def test_a_phrase_that_needs_too_many_reads_fails_instead_of_omitting_hits(search, monkeypatch):
+    """The word sequences cannot exclude a row in which a word of the phrase is a key of two words."""
     monkeypatch.setattr(scan, "MAX_READ_COUNT", 100)
     with pytest.raises(LimitExceededError):
-        search(terms=["a b"])
+        search(terms=["b oneil"])
 
 
-@pytest.mark.xfail(reason="phrases need documents", raises=LimitExceededError, strict=True)
-def test_search_beyond_the_read_limit_is_answered(search, monkeypatch):
+def test_rare_and_absent_phrases_of_common_words_need_few_reads(search, monkeypatch):
     monkeypatch.setattr(scan, "MAX_READ_COUNT", 100)
-    assert all(search(terms=["a b"]))
+    assert measure_recall(search(terms=["a b"]), ROWS[::100]) >= 0.95
+    assert not any(search(terms=["neil a"]))
 
 
 @pytest.mark.parametrize("reads_per_case", [1, 2, 16])

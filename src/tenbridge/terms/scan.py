@@ -34,6 +34,8 @@ MAX_READ_COUNT = 20_000
 MAX_EXACT_READ_COUNT = 2_000_000
 # After this many reads of one case, the term index excludes its other rows. So MAX_K cases fit in the limit.
 MAX_READS_PER_CASE = 16
+# Narrowing reads the word sequences of all candidates, so a frequent phrase is found sooner without it.
+MAX_REJECTIONS_BEFORE_NARROWING = 32
 _MIN_DEPTH, _MAX_DEPTH = 32, 8_192
 _ALL_ROWS = Selection()
 
@@ -115,7 +117,9 @@ class ShardScan:
         if all(map(is_single_key, matcher.selection.phrases)):
             return sum([rows.live_count for rows in snapshots.values()])
         match_count = 0
-        for shard_row, document in self._read_documents(list_live_rows(snapshots)):
+        for shard_row, document in self._read_documents(
+            list_live_rows((yield from matcher.narrow_phrases(snapshots)))
+        ):
             match_count += matcher.verify_terms(shard_row, document)
             yield
         return match_count
@@ -160,7 +164,7 @@ class ShardScan:
         selection, (limit,) = matcher.selection, query.limits
         accepted: dict[object, ShardRow] = {}
         group_read_counts: Counter[object] = Counter()
-        unread, depth, read_count = dict(snapshots), max(2 * limit, _MIN_DEPTH), 0
+        unread, depth, read_count, rejection_count = dict(snapshots), max(2 * limit, _MIN_DEPTH), 0, 0
         while len(accepted) < limit and (
             ranking := list_hit_rows((yield from self._search_index(unread, query, (depth,))))
         ):
@@ -179,15 +183,14 @@ class ShardScan:
                                 yield
                         else:
                             unread |= _exclude_record(unread, shard_row, document)
+                elif (rejection_count := rejection_count + 1) == MAX_REJECTIONS_BEFORE_NARROWING:
+                    unread |= _clear_rows(unread) | dict((yield from matcher.narrow_phrases(unread)))
                 yield
             else:
                 unread = _toggle_rows(unread, _filter_live_rows(unread, ranking), -1)
                 depth = min(4 * depth, _MAX_DEPTH)
-        empty = {
-            shard: replace(rows, live_count=0, liveness=np.zeros_like(rows.liveness))
-            for shard, rows in snapshots.items()
-        }
-        return (yield from self._search_index(_toggle_rows(empty, accepted.values(), +1), query, (limit,)))
+        accepted_rows = _toggle_rows(_clear_rows(snapshots), accepted.values(), +1)
+        return (yield from self._search_index(accepted_rows, query, (limit,)))
 
     def _read_documents(
         self, rows: Iterable[ShardRow], earlier_count: int = 0
@@ -217,6 +220,13 @@ def _exclude_record(snapshots: Snapshots, shard_row: ShardRow, chunk: Document) 
 def _filter_live_rows(snapshots: Snapshots, rows: Iterable[ShardRow]) -> Iterator[ShardRow]:
     """Each row is checked when it is reached, so later changes of `snapshots` apply."""
     return ((shard, row) for shard, row in rows if snapshots[shard].is_live(row))
+
+
+def _clear_rows(snapshots: Snapshots) -> dict[int, RowSnapshot]:
+    return {
+        shard: replace(rows, live_count=0, liveness=np.zeros_like(rows.liveness))
+        for shard, rows in snapshots.items()
+    }
 
 
 def _toggle_rows(snapshots: Snapshots, rows: Iterable[ShardRow], count_change: int) -> dict[int, RowSnapshot]:

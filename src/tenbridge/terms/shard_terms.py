@@ -33,9 +33,9 @@ logger = logging.getLogger(__name__)
 Part = Segment | PendingRows
 
 # Searches index less than this themselves, which costs less than a job.
-MIN_JOB_BYTES = 16 * 1024
+MIN_JOB_BYTES = 12 * 1024
 # Consecutive puts share a pending part of up to this size, because every search pays for each part.
-MAX_SHARED_PART_BYTES = 8 * 1024
+MAX_SHARED_PART_BYTES = 4 * 1024
 # A replica with more pending rows leaves term searches to its peers.
 MAX_PENDING_ROWS = 65_536
 # Writes wait while the pending rows would give more index than this, which takes about 0.15 s to build.

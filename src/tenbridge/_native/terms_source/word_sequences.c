@@ -2,10 +2,29 @@
 
 #include "queries.h"
 
+enum { CODE_COUNT = 128 };
+
+typedef struct {
+    uint8_t code, extension;
+} Fingerprint;
+
+/* It depends on `row`, so that two words that collide in one row do not collide in every row. */
+static inline Fingerprint compute_fingerprint(uint64_t hash, uint32_t row) {
+    uint64_t scaled = (hash * ((2 * (uint64_t)row + 1) * UINT64_C(0x9e3779b97f4a7c15)) >> 32) * (CODE_COUNT - 1);
+    return (Fingerprint){(scaled >> 32) + 1, (uint32_t)scaled >> 25 | CODE_COUNT};
+}
+
 void append_sequence(Buffer *sequences, const Text *text, uint32_t row) {
-    if (!reserve_bytes(sequences, text->end - text->words)) return;
-    for (const Word *word = text->words; word < text->end; word++)
-        sequences->data[sequences->size++] = compute_fingerprint(word->hash, row);
+    if (!reserve_bytes(sequences, 2 * (text->end - text->words) + 1)) return;
+    uint8_t first_extensions[CODE_COUNT] = {0}, *next = sequences->data + sequences->size;
+    for (const Word *word = text->words; word < text->end; word++) {
+        Fingerprint fingerprint = compute_fingerprint(word->hash, row);
+        uint8_t *first = &first_extensions[fingerprint.code];
+        *first = *first ? *first : fingerprint.extension;
+        next[0] = fingerprint.code, next[1] = fingerprint.extension;
+        next += 1 + (fingerprint.extension != *first);
+    }
+    sequences->size = next - sequences->data;
 }
 
 static void add_offset(SequenceWriter *writer, const Output *output) {
@@ -25,35 +44,64 @@ void finish_sequences(SequenceWriter *writer, Output *output) {
     write_buffer(output, &writer->offsets);
 }
 
-/* Returns whether the words from `next` on continue with the steps in [value, stop). */
-static bool may_continue_reading(const uint8_t *next, const uint8_t *end, uint32_t row, const uint64_t *value,
-                                 const uint64_t *stop) {
-    for (; value < stop; next++) {
+typedef struct {
+    const uint8_t *start, *end;
+    uint32_t row;
+    bool has_stored_set;
+    uint8_t stored_set[CODE_COUNT][CODE_COUNT / 8]; /* A bit for each stored pair of code and extension */
+} Sequence;
+
+static inline bool has_extension(const Sequence *sequence, const uint8_t *word) {
+    return word + 1 < sequence->end && word[1] >= CODE_COUNT;
+}
+
+static bool is_extension_stored(Sequence *sequence, Fingerprint fingerprint) {
+    if (!sequence->has_stored_set) {
+        memset(sequence->stored_set, 0, sizeof sequence->stored_set);
+        for (const uint8_t *word = sequence->start; word < sequence->end; word++)
+            if (has_extension(sequence, word)) sequence->stored_set[*word % CODE_COUNT][word[1] % CODE_COUNT / 8] |= 1 << word[1] % 8;
+        sequence->has_stored_set = true;
+    }
+    return sequence->stored_set[fingerprint.code][fingerprint.extension % CODE_COUNT / 8] >> fingerprint.extension % 8 & 1;
+}
+
+/* An extension that is left out differs from all that are stored with the same code. */
+static inline bool may_be_word(Sequence *sequence, const uint8_t *word, Fingerprint fingerprint) {
+    if (word == sequence->end || *word != fingerprint.code) return false;
+    return has_extension(sequence, word) ? word[1] == fingerprint.extension : !is_extension_stored(sequence, fingerprint);
+}
+
+/* Returns whether the words after `word` continue with the steps in [value, stop). */
+static inline bool may_continue_reading(Sequence *sequence, const uint8_t *word, const uint64_t *value, const uint64_t *stop) {
+    while (value < stop) {
+        word += 1 + has_extension(sequence, word);
         bool has_match = false;
         for (const uint64_t *step_stop = find_step_stop(value, stop); value < step_stop; value++)
-            has_match |= next < end && compute_fingerprint(*value, row) == *next && *value >= MARKER_COUNT;
+            has_match |= *value >= MARKER_COUNT && may_be_word(sequence, word, compute_fingerprint(*value, sequence->row));
         if (!has_match) return false;
     }
     return true;
 }
 
-static bool may_contain_reading(Span sequence, uint32_t row, const uint64_t *first, const uint64_t *stop) {
+static bool may_contain_reading(Sequence *sequence, const uint64_t *first, const uint64_t *stop) {
     if (first == stop) return true;
-    const uint8_t *end = sequence.data + sequence.size;
     for (const uint64_t *value = first, *step_stop = find_step_stop(first, stop); value < step_stop; value++) {
         if (*value < MARKER_COUNT) continue;
-        uint8_t fingerprint = compute_fingerprint(*value, row);
-        for (const uint8_t *next = sequence.data; (next = memchr(next, fingerprint, end - next));)
-            if (may_continue_reading(++next, end, row, step_stop, stop)) return true;
+        Fingerprint fingerprint = compute_fingerprint(*value, sequence->row);
+        for (const uint8_t *word = sequence->start; (word = memchr(word, fingerprint.code, sequence->end - word)); word++)
+            if (may_continue_reading(sequence, word, step_stop, stop) && may_be_word(sequence, word, fingerprint)) return true;
     }
     return false;
 }
 
-bool may_contain_term(Span sequence, uint32_t row, const uint64_t *first, const uint64_t *stop) {
+bool may_contain_term(Span content, uint32_t row, const uint64_t *first, const uint64_t *stop) {
+    Sequence sequence;
+    sequence.start = content.data, sequence.end = content.data + content.size;
+    sequence.row = row, sequence.has_stored_set = false;
     for (const uint64_t *value = first; value < stop; value++) {
         if (*value != NEXT_READING) continue;
-        if (may_contain_reading(sequence, row, first, value)) return true;
+        if (may_contain_reading(&sequence, first, value)) return true;
         first = value + 1;
     }
-    return may_contain_reading(sequence, row, first, stop);
+    return may_contain_reading(&sequence, first, stop);
 }

@@ -1,6 +1,11 @@
-/* One byte per word of each row, in order, which excludes most rows that lack a phrase. Nothing here needs the GIL.
+/* A fingerprint of each word of each row, in order, which excludes nearly all rows that have a phrase's words but not
+ * the phrase. Nothing here needs the GIL.
  *
- *   sequences = (fingerprint:u8* 0)* padding offset:u64[row_count / SEQUENCE_INTERVAL + 1]
+ *   sequences = ((code:u8 [extension:u8])* 0)* padding offset:u64[row_count / SEQUENCE_INTERVAL + 1]
+ *
+ * A word's hash gives its code, from 1 to 127, and its extension, from 128 to 255. The extension is stored only if it
+ * differs from that of the row's first word with the same code. So a word takes about 1.2 bytes, yet two words of one
+ * row are confused only if both values collide.
  *
  * Each offset is that of a row whose distance from the segment's start is a multiple of SEQUENCE_INTERVAL.
  */
@@ -23,12 +28,6 @@ typedef struct {
     Buffer offsets;
 } SequenceWriter;
 
-/* Never 0. It depends on `row`, so that two words that collide in one row do not collide in every row. */
-static inline uint8_t compute_fingerprint(uint64_t hash, uint32_t row) {
-    uint64_t mixed = hash * ((2 * (uint64_t)row + 1) * UINT64_C(0x9e3779b97f4a7c15));
-    return ((mixed >> 32) * 255 >> 32) + 1;
-}
-
 /* Removes one row's fingerprints from the front of `input`. */
 static inline Span read_sequence(Span *input) {
     const uint8_t *terminator = memchr(input->data, 0, input->size);
@@ -43,4 +42,4 @@ void write_sequence(SequenceWriter *writer, Output *output, Span sequence);
 void finish_sequences(SequenceWriter *writer, Output *output);
 
 /* Returns whether the words of `row` may be a reading of the term [first, stop), which queries.h describes. */
-bool may_contain_term(Span sequence, uint32_t row, const uint64_t *first, const uint64_t *stop);
+bool may_contain_term(Span content, uint32_t row, const uint64_t *first, const uint64_t *stop);
