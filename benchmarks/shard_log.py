@@ -43,6 +43,7 @@ Report = dict[str, Any]
 
 class NullStateMachine:
     applied_index = applied_term = 0
+    configuration = None
 
     def apply_entry(self, index: int, term: int, payload: bytes) -> None:
         self.applied_index, self.applied_term = index, term
@@ -81,7 +82,7 @@ class BenchmarkNode:
     ) -> Report:
         """Run `writer_count` writers for each shard that this node leads, and count lease lapses."""
         end_time = read_clock() + seconds
-        payload = os.urandom(payload_bytes)
+        payload = bytes(1) + os.urandom(payload_bytes - 1)
         writes: list[tuple[int, float, float]] = []
         lapse_count = 0
 

@@ -9,6 +9,7 @@ import msgspec
 from tenbridge.clock import read_clock
 from tenbridge.errors import UnavailableError
 from tenbridge.files import write_atomically
+from tenbridge.protocol.configuration import find_configuration
 from tenbridge.replication.host import ReplicationHost
 from tenbridge.replication.settings import LogLimits
 from tests.support.async_waiting import wait_until
@@ -38,8 +39,14 @@ class ListStateMachine:
         return self.entries[-1][0] if self.entries else 0
 
     @property
+    def configuration(self):
+        return next(
+            filter(None, (find_configuration(payload) for _, payload in reversed(self.entries))), None
+        )
+
+    @property
     def payloads(self):
-        return [payload for _, payload in self.entries if payload]
+        return [payload for _, payload in self.entries if payload and not find_configuration(payload)]
 
     def apply_entry(self, index, term, payload):
         assert index == len(self.entries) + 1

@@ -42,7 +42,7 @@ def run_cluster(tmp_path):
 
 
 async def write_payloads(cluster, payload_count, payload_bytes=2000):
-    payloads = [os.urandom(payload_bytes) for _ in range(payload_count)]
+    payloads = [bytes(1) + os.urandom(payload_bytes - 1) for _ in range(payload_count)]
     for payload in payloads:
         await cluster.write(payload)
     return payloads
@@ -164,8 +164,8 @@ def test_refusals_name_their_cause(run_cluster):
     run_cluster(scenario, limits=LogLimits(max_entry_bytes=1000, max_unapplied_bytes=4000))
 
 
-def test_node_must_be_a_member(tmp_path):
-    groups = {0: (["a", "b"], ListStateMachine(tmp_path / "state"))}
+def test_only_replica_must_be_local(tmp_path):
+    groups = {0: (["a"], ListStateMachine(tmp_path / "state"))}
     with pytest.raises(ConfigurationError, match="include 'c'"):
         ReplicationHost("c", tmp_path, groups, print, 2.5)
 

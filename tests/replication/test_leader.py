@@ -1,5 +1,6 @@
 """Which followers a leader awaits before it acknowledges an entry."""
 
+from tenbridge.protocol.configuration import create_configuration
 from tenbridge.replication.leader import Leadership
 from tenbridge.replication.log import ReplicaLog, StoredLog
 from tenbridge.replication.messages import AppendAck, Entry, Position
@@ -11,9 +12,9 @@ TIMING = Timing(lease_duration_s=80)
 
 def list_blocked_times(lags_s):
     """Return the seconds at which an applied entry awaits a follower that lags by `lags_s[second]`."""
-    start = Position(0, 0)
-    log = ReplicaLog(StoredLog(term=1, base=start, entries=[]), start, LogLimits())
-    leadership = Leadership(0, 1, ["follower"], log, TIMING, LogLimits(), 0)
+    start, configuration = Position(0, 0), create_configuration(["leader", "follower"])
+    log = ReplicaLog(StoredLog(term=1, base=start, entries=[]), start, configuration, LogLimits())
+    leadership = Leadership(0, 1, "leader", log, TIMING, LogLimits(), 0, {"follower": 0})
     blocked_times = []
     for now, lag_s in enumerate(lags_s):
         log.append(Entry(1, b"payload"))

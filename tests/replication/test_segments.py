@@ -67,7 +67,9 @@ def test_random_operations_match_a_list(tmp_path_factory, operations):
             term += 1
             del entries[max(base_index, len(entries) - amount) :]
         if operation in ("append", "replace"):
-            new_entries = [Entry(term, os.urandom(amount * 9)) for _ in range(1 + amount % 4)]
+            new_entries = [
+                Entry(term, os.urandom(amount * 9).replace(b"\x93", b"\0")) for _ in range(1 + amount % 4)
+            ]
             log.write(LogWrite(term, get_position(len(entries)), new_entries))
             entries += new_entries
         elif operation in ("compact", "erase"):

@@ -54,12 +54,19 @@ class History:
             detail = f"{name} applied {entry} at index={index}, expected {self.entries[index - 1]}"
             raise GuaranteeViolationError("agreement", detail)
 
-    def check_durability(self, index, nodes):
-        """At its acknowledgement an entry is on a majority of disks, counting one that has just been lost."""
+    def check_durability(self, index, nodes, configuration):
+        """At its acknowledgement an entry is on the disks of a majority of the voters, counting lost ones."""
         entry = self.entries[index - 1]
         holders = [node.name for node in nodes if node.has_lost_data or node.disk.contains(index, entry)]
-        if len(holders) <= len(nodes) // 2:
+        if len(set(holders).intersection(configuration.voters)) <= len(configuration.voters) // 2:
             raise GuaranteeViolationError("durability", f"index={index} is only on the disks of {holders}")
+
+    def check_configuration(self, name, configuration, expected):
+        """A replica that has applied its whole log uses the last configuration among those entries."""
+        if configuration != expected:
+            raise GuaranteeViolationError(
+                "configuration", f"{name} uses {configuration}, expected {expected}"
+            )
 
     def check_barrier_visibility(self, name, applied_index, expected):
         """A read under a lease sees every barrier that was acknowledged before it was sent."""

@@ -10,7 +10,7 @@ from tests.simulation.shard_log_lease_changes import LeaseChangeWorkload
 
 def stop_cleanly(cluster, node):
     if node.core is not None:
-        cluster.send_messages(node.name, node.core.create_stop_notice(node.core.peers))
+        cluster.send_messages(node.name, node.core.create_stop_notice(cluster.names))
         cluster.kill(node)
 
 

@@ -12,16 +12,20 @@ from tests.simulation.shard_log_node import Clock, SimulatedNode
 
 
 class SimulatedCluster:
-    """`blocked_links` holds (sender, recipient) pairs. `filter_message` may drop single messages."""
+    """`blocked_links` holds (sender, recipient) pairs. `filter_message` may drop single messages.
 
-    def __init__(self, seed, member_count=3, lease_duration_s=2.5):
+    The site has `spare_count` further nodes, which start without a replica.
+    """
+
+    def __init__(self, seed, member_count=3, lease_duration_s=2.5, spare_count=0):
         self.random = Random(seed)
         self.group = self.random.randrange(member_count)
         self.lease_duration_s = lease_duration_s
         self.time = 0.0
         self.history = History(Timing(lease_duration_s).barrier_wait_s)
         self.counters = Counter()
-        self.names = list("abcde"[:member_count])
+        self.names = list("abcdefgh"[: member_count + spare_count])
+        self.initial_members = self.names[:member_count]
         self.nodes = {name: SimulatedNode(name, self) for name in self.names}
         self.blocked_links = set()
         self.filter_message = None
@@ -63,15 +67,18 @@ class SimulatedCluster:
                 self.counters["campaign_requests"] += isinstance(message, CampaignRequest)
         for recipient, messages in payloads.items():
             self.counters["payloads"] += 1
-            self.send_message(sender, recipient, self.nodes[recipient].receive_messages, sender, messages)
+            self._transmit(sender, recipient, self.nodes[recipient].deliver_messages, sender, messages)
 
     def send_message(self, sender, recipient, handler, *arguments):
+        self._transmit(sender, recipient, self.nodes[recipient].deliver_event, handler, *arguments)
+
+    def _transmit(self, sender, recipient, deliver, *arguments):
         draw = self.random.random
         if (sender, recipient) in self.blocked_links or draw() < self.loss_rate:
             return
         for _ in range(1 + (draw() < self.duplication_rate)):
             delay_s = draw() * 6 if draw() < self.long_delay_rate else self.delay_s * (0.5 + draw())
-            self.schedule(delay_s, self.nodes[recipient].deliver_event, handler, *arguments)
+            self.schedule(delay_s, deliver, *arguments)
 
     def isolate(self, node):
         for name in self.names:
@@ -99,9 +106,9 @@ class SimulatedCluster:
         expected = self.history.get_read_expectation(self.time)
         self.schedule(1e-5, node.deliver_event, node.serve_read, client, client_clock, expected, is_confirmed)
 
-    def record_acknowledgement(self, index, is_barrier):
+    def record_acknowledgement(self, index, is_barrier, configuration):
         self.counters["barriers" if is_barrier else "writes"] += 1
-        self.history.check_durability(index, list(self.nodes.values()))
+        self.history.check_durability(index, list(self.nodes.values()), configuration)
         self.history.record_acknowledgement(index, is_barrier, self.time)
         # Right after an acknowledgement, the replicas that lack the entry are the ones worth reading.
         for node in self.nodes.values():
@@ -111,5 +118,7 @@ class SimulatedCluster:
     def has_converged(self):
         """Return whether every replica holds a lease and has applied every entry that any has applied."""
         return len(self.list_leaders()) == 1 and all(
-            node.has_lease() and node.applied_entries == self.history.entries for node in self.nodes.values()
+            node.has_lease() and node.applied_entries == self.history.entries
+            for node in self.nodes.values()
+            if node.has_replica
         )

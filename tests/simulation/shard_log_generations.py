@@ -38,7 +38,7 @@ class GenerationHistory(History):
         if self._states.setdefault((self.active_node.core.generation, index), state) != state:
             raise GuaranteeViolationError("agreement", f"{name} has another state at index={index}")
 
-    def check_durability(self, index, nodes):
+    def check_durability(self, index, nodes, configuration):
         """Any disk may have been lost."""
 
     def record_acknowledgement(self, index, is_barrier, time):
@@ -70,8 +70,8 @@ class ObservedNode(SimulatedNode):
         super()._run_event(core, handler, arguments)
 
 
-def create_cluster(seed, member_count=3):
-    cluster = SimulatedCluster(seed, member_count)
+def create_cluster(seed, member_count=3, spare_count=0):
+    cluster = SimulatedCluster(seed, member_count, spare_count=spare_count)
     for node in cluster.nodes.values():
         node.crash()
     cluster.history = GenerationHistory()

@@ -13,7 +13,7 @@ def disable_lease_check(monkeypatch):
 
 
 def disable_barrier_wait(monkeypatch):
-    monkeypatch.setattr(BarrierQueue, "_bound_stale_probes", lambda self, index, followers: -NEVER)
+    monkeypatch.setattr(BarrierQueue, "_bound_stale_probes", lambda self, index, leadership: -NEVER)
 
 
 def disable_lease_duration_limit(monkeypatch):
@@ -22,10 +22,7 @@ def disable_lease_duration_limit(monkeypatch):
 
 
 def disable_recovery_exchange(monkeypatch):
-    initialize = RecoveryExchange.__init__
-    monkeypatch.setattr(
-        RecoveryExchange, "__init__", lambda self, group, peers, *rest: initialize(self, group, [], *rest)
-    )
+    monkeypatch.setattr(RecoveryExchange, "_list_required_peers", lambda self, reports: ())
 
 
 def disable_fsync_wait(monkeypatch):
@@ -64,7 +61,8 @@ def disable_abstention(monkeypatch):
 def disable_probe_reports(monkeypatch):
     """The leader considers only the probes that it has received itself."""
 
-    def bound_stale_probes(self, index, followers):
+    def bound_stale_probes(self, index, leadership):
+        followers = leadership.participants
         lagging_peers = [peer for peer, follower in followers.items() if follower.applied_index < index]
         return max((self._lease.probe_arrival_times[peer] for peer in lagging_peers), default=-NEVER)
 

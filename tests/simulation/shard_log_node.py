@@ -4,10 +4,11 @@ from dataclasses import dataclass, field, replace
 from random import Random
 
 from tenbridge.errors import NotLeaderError, OverloadedError
+from tenbridge.protocol.configuration import create_configuration, find_configuration
 from tenbridge.replication.core import ReplicaCore
 from tenbridge.replication.leases import ClockMonitor
 from tenbridge.replication.log import LOST_POSITION, StoredLog
-from tenbridge.replication.messages import Position
+from tenbridge.replication.messages import Position, answer_without_replica
 from tenbridge.replication.recovery import NEVER
 from tenbridge.replication.settings import MAX_CLOCK_DRIFT, LogLimits, Timing
 
@@ -19,6 +20,20 @@ GENERATIONS_PER_START = 100
 
 def get_last_position(entries):
     return Position(entries[-1].term if entries else 0, len(entries))
+
+
+def find_last_configuration(entries):
+    return next(filter(None, (find_configuration(entry.payload) for entry in reversed(entries))), None)
+
+
+class SimulatedTiming(Timing):
+    def __init__(self, lease_duration_s, heartbeat_phase, demotion_timeout_s):
+        self._fixed_demotion_timeout_s = demotion_timeout_s
+        super().__init__(lease_duration_s, heartbeat_phase)
+
+    def set_lease_duration(self, lease_duration_s):
+        super().set_lease_duration(lease_duration_s)
+        self.demotion_timeout_s = self._fixed_demotion_timeout_s or self.demotion_timeout_s
 
 
 class Clock:
@@ -47,8 +62,10 @@ class Disk:
         )
 
     def load_log(self):
-        entries = [(entry.term, len(entry.payload)) for entry in self.entries]
-        return StoredLog(self.term, self.base, entries, synced_position=self.synced_position)
+        stored = StoredLog(self.term, self.base, synced_position=self.synced_position)
+        for entry in self.entries:
+            stored.append(entry.term, entry.payload)
+        return stored
 
     def write(self, write, entry_count):
         if write.has_lost_entries and self.synced_position != LOST_POSITION:
@@ -72,7 +89,13 @@ class SimulatedNode:
         self.disk = Disk()
         # Read at each start.
         self.lease_duration_s = cluster.lease_duration_s
+        self.demotion_timeout_s = None
         self.core = None
+        self.applied_entries = []
+        # Without a replica, a running node has no `core` and only says so to its peers.
+        self.has_replica = name in cluster.initial_members
+        self.is_running = False
+        self._initial_configuration = create_configuration(cluster.initial_members)
         self.write_delay_s = 0.002
         self.apply_delay_s = 0.0
         # True from a disk fault until the replica has durably caught up.
@@ -85,6 +108,15 @@ class SimulatedNode:
 
     def has_lease(self):
         return self.core is not None and self.core.lease.is_held(self.read_clock())
+
+    def get_applied_configuration(self):
+        return find_last_configuration(self.applied_entries) or self._initial_configuration
+
+    def deliver_messages(self, sender, messages):
+        if self.is_running and not self.has_replica:
+            replies = filter(None, map(answer_without_replica, messages))
+            self.cluster.send_messages(self.name, [(sender, reply) for reply in replies])
+        self.deliver_event(self.receive_messages, sender, messages)
 
     def schedule_event(self, delay_s, handler, *arguments):
         """Call `handler` in this process, unless it has crashed by then."""
@@ -106,7 +138,8 @@ class SimulatedNode:
     # Faults
 
     def start(self):
-        if self.core is not None:
+        self.is_running = True
+        if self.core is not None or not self.has_replica:
             return
         self.cluster.counters["starts"] += 1
         self.applied_entries = list(self.disk.flushed_entries)
@@ -116,12 +149,12 @@ class SimulatedNode:
             self.disk = replace(self.disk, synced_position=LOST_POSITION)
         if not stored.contains(applied):
             self.disk = replace(self.disk, base=applied, entries=())
-        timing = Timing(self.lease_duration_s, self.random.random())
+        timing = SimulatedTiming(self.lease_duration_s, self.random.random(), self.demotion_timeout_s)
         random = Random(self.random.getrandbits(64))
         self.core = ReplicaCore(
             self.cluster.group,
             self.name,
-            self.cluster.names,
+            self.get_applied_configuration(),
             stored,
             applied,
             timing,
@@ -130,6 +163,7 @@ class SimulatedNode:
             self.read_clock(),
             self.cluster.counters["starts"] * GENERATIONS_PER_START,
         )
+        self.core.set_site_nodes(self.cluster.names)
         self._monitor = ClockMonitor(self.lease_duration_s)
         self._timer_deadline = NEVER
         self._is_applying = self._is_reading = False
@@ -143,11 +177,14 @@ class SimulatedNode:
         if self._write is not None and self.random.random() < 0.5:
             self.disk = self.disk.write(self._write, self.random.randint(0, len(self._write.entries)))
         self.core = self._write = self._deferred_events = None
+        self.is_running = False
 
     def replace_disk(self, disk):
         self.crash()
         self.disk = disk
-        self.has_lost_data = True
+        self.applied_entries = list(disk.flushed_entries)
+        self.has_replica |= disk != Disk()
+        self.has_lost_data = self.has_replica
 
     def pause(self, duration_s, freezes_clock=False):
         if self.core is not None and self._deferred_events is None:
@@ -176,7 +213,7 @@ class SimulatedNode:
         self.core.request_leadership()
 
     def resign_leadership(self, now):
-        self.core.transfer_leadership(self.core.peers, now)
+        self.core.transfer_leadership(self.cluster.names, now)
 
     def propose(self, now, payload, is_barrier):
         if self.core.leadership is not None:
@@ -212,7 +249,7 @@ class SimulatedNode:
             self.cluster.counters["snapshots"] += 1
             self.disk = replace(self.disk, base=position, entries=(), flushed_entries=entries)
             self.applied_entries = list(entries)
-            self.core.complete_snapshot(position)
+            self.core.complete_snapshot(position, self.get_applied_configuration())
 
     def _handle_timer(self, now, deadline):
         if deadline == self._timer_deadline:
@@ -234,14 +271,16 @@ class SimulatedNode:
 
     def _apply_entries(self, now):
         self._is_applying = False
-        core = self.core
+        core, log = self.core, self.core.log
         while (entry := core.get_committed_entry()) is not None:
             self.applied_entries.append(entry)
             index = core.log.applied_index = len(self.applied_entries)
             self.history.check_agreement(self.name, index, entry)
             leadership, is_barrier = self._proposals.pop(index, (None, False))
             if leadership is not None and leadership is core.leadership and not is_barrier:
-                self.cluster.record_acknowledgement(index, is_barrier=False)
+                self.cluster.record_acknowledgement(index, False, log.get_configuration(log.commit_index))
+        if log.applied_index == log.last_index:
+            self.history.check_configuration(self.name, log.configuration, self.get_applied_configuration())
 
     # The work of the host after each event
 
@@ -254,7 +293,7 @@ class SimulatedNode:
             else:
                 self._apply_entries(now)
         for index in core.take_completed_barriers(now):
-            self.cluster.record_acknowledgement(index, is_barrier=True)
+            self.cluster.record_acknowledgement(index, True, log.get_configuration(log.commit_index))
         if outbox := core.take_messages(now):
             self.cluster.send_messages(self.name, outbox)
         while self._reads and self._reads[0][0] <= core.lease.satisfied_id:
@@ -280,7 +319,7 @@ class SimulatedNode:
             self.has_lost_data = self.disk.term < core.term
 
     def _send_snapshots(self, now):
-        for peer in self.core.peers:
+        for peer in self.core.leadership.followers:
             if self.core.is_snapshot_needed_by(peer, now) and now > self._snapshot_times.get(peer, -NEVER):
                 self._snapshot_times[peer] = now + 0.5
                 handler = self.cluster.nodes[peer].install_snapshot

@@ -32,7 +32,7 @@ def test_replicas_restart_cleanly_in_turn_while_one_is_dead(dead_index):
 
 
 @pytest.mark.xfail(reason="a crashed replica cannot prove that its disk is not an old one", strict=True)
-def test_replica_recovers_from_a_crash_while_one_is_dead():
+def test_replica_recovers_from_a_crash_before_a_dead_one_is_demoted():
     cluster, _, follower, dead_node = start_cluster()
     cluster.kill(dead_node)
     cluster.kill(follower)
@@ -41,7 +41,7 @@ def test_replica_recovers_from_a_crash_while_one_is_dead():
 
 
 @pytest.mark.xfail(reason="no running peer holds a stop notice", raises=GuaranteeViolationError, strict=True)
-def test_two_replicas_restart_at_once_while_one_is_dead():
+def test_two_replicas_restart_at_once_before_a_dead_one_is_demoted():
     cluster, *nodes, dead_node = start_cluster()
     cluster.kill(dead_node)
     for node in nodes:

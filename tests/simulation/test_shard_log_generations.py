@@ -23,7 +23,7 @@ def test_guarantees_hold_within_each_generation(first_seed):
 @pytest.mark.parametrize(
     ("owner", "name", "replacement"),
     [
-        (RecoveryExchange, "_detect_outdated_members", lambda *_: False),
+        (RecoveryExchange, "_detect_outdated_replicas", lambda *_: False),
         (StoredLog, "is_incomplete", lambda self, applied: not self.term),
         (ReplicaCore, "is_current_generation", lambda *_: True),
     ],
@@ -138,7 +138,10 @@ def return_old_disk_during_first_election(has_voted):
 
 @pytest.mark.parametrize(
     ("has_voted", "owner", "name", "replacement"),
-    [(False, Campaign, "starts_generation", False), (True, Election, "report_restart", lambda self: None)],
+    [
+        (False, Campaign, "is_won", lambda self: len(self.votes) >= 2),
+        (True, Election, "report_restart", lambda self: None),
+    ],
     ids=["unanimous_vote", "restart_cancels_the_vote"],
 )
 def test_disk_that_returns_before_the_first_entry_is_kept(has_voted, owner, name, replacement, monkeypatch):

@@ -11,9 +11,9 @@ from tests.simulation.shard_log_node import Disk
 SEEDS = range(10)
 
 
-def start_cluster(seed=0, member_count=3):
+def start_cluster(seed=0, member_count=3, spare_count=0):
     """Return a converged cluster, its leader and its followers. Every replica knows both clients' clocks."""
-    cluster = SimulatedCluster(seed, member_count)
+    cluster = SimulatedCluster(seed, member_count, spare_count=spare_count)
     cluster.run_until(cluster.has_converged)
     run_reads(cluster, 0.5 + cluster.random.random())
     (leader,) = cluster.list_leaders()

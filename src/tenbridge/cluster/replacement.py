@@ -26,27 +26,36 @@ from tenbridge.protocol.status import ReplicaStatus
 from tenbridge.storage.generation import read_clock_generation
 
 
-def list_replacement_risks(site: SiteEntry, status: StatusResponse, name: str) -> list[str]:
-    """An acknowledged write is on a majority, so it may exist on the dead node and on only one other.
+def _list_participants(site: SiteEntry, status: StatusResponse, shard: int) -> list[str]:
+    """Return the nodes that may be voters of `shard`, according to any replica that answers."""
+    replicas = [each for node in status.nodes for each in node.replicas if each.shard == shard]
+    names = {name for each in replicas if each.configuration for name in each.configuration.participants}
+    return sorted(names or (node.name for node in site.get_replica_nodes(shard)))
 
-    Every other replica must therefore answer and still have its log. It need not have caught up: after a
-    restart it cannot, until the dead node is replaced. A rolled-back disk looks intact, so one of them must
-    also hold the newest entry that the gateways have seen committed.
+
+def list_replacement_risks(site: SiteEntry, status: StatusResponse, name: str) -> list[str]:
+    """An acknowledged write is on a majority of the voters, so it may exist on only two of them.
+
+    All voters but one, which is the dead node if that votes, must therefore answer and still have their
+    logs. They need not have caught up: after a restart they cannot, until the dead node is replaced. A
+    rolled-back disk looks intact, so one of them must also hold the newest entry that the gateways have seen.
     """
-    summaries = {node.name: node for node in status.nodes}
+    replicas = {(node.name, each.shard): each for node in status.nodes for each in node.replicas}
     shards_by_risk: dict[str, list[int]] = {}
     for shard in next(node.shards for node in site.nodes if node.name == name):
-        others = [summaries[node.name] for node in site.get_replica_nodes(shard) if node.name != name]
+        participants = _list_participants(site, status, shard)
+        others = [other for other in participants if other != name]
         risks = [] if others else ["there is no other replica of"]
         has_committed_entries = False
         for other in others:
-            replica = next((each for each in other.replicas if each.shard == shard), None)
-            if replica is None:
-                risks.append(f"{other.name} does not answer for")
+            if (replica := replicas.get((other, shard))) is None:
+                risks.append(f"{other} does not answer for")
             elif not replica.has_history:
-                risks.append(f"{other.name} has lost its copy of")
+                risks.append(f"{other} has lost its copy of")
             else:
                 has_committed_entries |= not replica.lacks_committed_entry
+        if name not in participants and len(risks) == 1:
+            risks.clear()
         if not risks and not has_committed_entries:
             risks.append("no other node has the last writes that a gateway saw in")
         for risk in risks:
@@ -142,14 +151,17 @@ def _is_site_proven_open(site: SiteEntry, status: StatusResponse, name: str) -> 
     def list_initialized_peers(shard: int) -> list[ReplicaStatus]:
         return [each for each in list_current_peers(shard) if each.is_initialized]
 
-    policy_peers = list_initialized_peers(0)
+    policy_peers, policy_voters = list_initialized_peers(0), _list_participants(site, status, 0)
     is_policy_current = any(each.caught_up for each in policy_peers)
     applied_index = max((each.applied_index for each in policy_peers), default=0)
     if not is_policy_current and any(
         each.logged_loss_index > applied_index for each in list_current_peers(0)
     ):
         return False
-    has_every_closure = is_policy_current or 2 * len(policy_peers) >= len(site.get_replica_nodes(0))
+    voter_count = sum(
+        each in policy_peers for node in other_nodes if node.name in policy_voters for each in node.replicas
+    )
+    has_every_closure = is_policy_current or 2 * voter_count >= len(policy_voters)
     for shard in next(node.shards for node in site.nodes if node.name == name):
         if not (peers := list_initialized_peers(shard)):
             return False

@@ -14,6 +14,7 @@ from tenbridge.node.maintenance.stalls import StallMonitor
 from tenbridge.node.state.shards import LocalShards, ShardReplica
 from tenbridge.node.state.versions import VersionSlots
 from tenbridge.operations.metrics import ProcessMonitor
+from tenbridge.protocol.configuration import ReplicaState
 from tenbridge.protocol.generations import get_generation
 from tenbridge.protocol.method import Empty, Identity
 from tenbridge.protocol.status import (
@@ -154,7 +155,7 @@ class StatusService:
         for shard, replica in self._shards.replicas.items():
             if reason is not None and replica.log.is_leader and replica.state.recovery.refuses_writes:
                 problems.append(f"shard {shard} {replica.state.recovery.describe_refusal()}")
-            if replica.log.core.recovery.is_outdated:
+            if replica.log.state == ReplicaState.OUTDATED:
                 problems.append(f"its copy of shard {shard} predates a loss of data; replace this node")
             if replica.state.directory.is_marked_corrupt():
                 problems.append(f"the database of shard {shard} is corrupt")
@@ -170,6 +171,8 @@ class StatusService:
         has_record = replica.record is not None and get_generation(replica.state.applied_term) == generation
         return ReplicaStatus(
             shard=replica.shard,
+            state=status.state,
+            configuration=status.configuration,
             is_leader=status.is_leader,
             caught_up=status.caught_up and replica.verify_history(),
             awaited_peers=list(status.awaited_peers),

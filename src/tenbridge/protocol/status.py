@@ -2,6 +2,7 @@
 
 from msgspec import Struct
 
+from tenbridge.protocol.configuration import Configuration, ReplicaState
 from tenbridge.protocol.method import Caller, Empty, Method
 from tenbridge.protocol.versions import Signed
 
@@ -49,6 +50,9 @@ class ReplicaStatus(Struct, frozen=True, kw_only=True):
     applied_index: int
     document_count: int
     missing_vector_counts: dict[int, int]
+    state: ReplicaState = ReplicaState.FOLLOWER
+    # The newest configuration that the replica knows of.
+    configuration: Configuration | None = None
     # False for a replica that is empty, corrupt, or known to lack entries that it may have acknowledged.
     has_history: bool = True
     # False while so much of the term index is missing that the replica leaves term searches to its peers.
@@ -63,6 +67,10 @@ class ReplicaStatus(Struct, frozen=True, kw_only=True):
     has_lost_data: bool = False
     # The index of the last closure or loss in the log that a restarted replica has yet to replay, or 0.
     logged_loss_index: int = 0
+
+    @property
+    def is_voter(self) -> bool:
+        return self.state in (ReplicaState.FOLLOWER, ReplicaState.LEADER)
 
 
 class ProcessFigures(Struct, frozen=True, kw_only=True):

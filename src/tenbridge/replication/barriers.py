@@ -1,9 +1,9 @@
 """Barriers: entries that are acknowledged only when no replica can serve a read without them."""
 
 from collections import deque
-from collections.abc import Mapping
+from collections.abc import Iterable
 
-from tenbridge.replication.leader import FollowerProgress, Leadership
+from tenbridge.replication.leader import Leadership
 from tenbridge.replication.leases import ReadLease
 from tenbridge.replication.recovery import NEVER
 
@@ -26,10 +26,11 @@ class BarrierQueue:
         self._unapplied.append(index)
         self.newest_index = index
 
-    def discard_unapplied(self) -> None:
-        """Forget the barriers that the next leader may replace. Applied ones complete by timeout."""
-        self._unapplied.clear()
+    def discard_unapplied(self) -> Iterable[int]:
+        """Remove and return the barriers that the next leader may replace. The others complete by timeout."""
+        indexes, self._unapplied = self._unapplied, deque()
         self.newest_index = self._applied[-1][0] if self._applied else 0
+        return indexes
 
     def take_completed(self, applied_index: int, leadership: Leadership | None, now: float) -> list[int]:
         """Return the indexes of the barriers that may be acknowledged, and set `deadline` for the next."""
@@ -40,7 +41,7 @@ class BarrierQueue:
         while self._applied:
             index, probe_time = self._applied[0]
             if leadership is not None:
-                probe_time = min(probe_time, self._bound_stale_probes(index, leadership.followers))
+                probe_time = min(probe_time, self._bound_stale_probes(index, leadership))
             if now < probe_time + self._wait_s:
                 self.deadline = probe_time + self._wait_s
                 break
@@ -49,10 +50,13 @@ class BarrierQueue:
             self.newest_index = 0
         return completed
 
-    def _bound_stale_probes(self, index: int, followers: Mapping[str, FollowerProgress]) -> float:
+    def _bound_stale_probes(self, index: int, leadership: Leadership) -> float:
         """Return a time after which no follower has sent a probe that lets it read without `index`."""
-        # A probe needs answers from all but `len(followers) // 2` peers, so one more includes an answerer.
-        witness_count = len(followers) // 2 + 1
+        followers = leadership.participants
+        # A follower's lease rests on this configuration or an adjacent one, so at least `answer_count` of its
+        # peers have answered the probe. The witnesses omit fewer peers than that.
+        answer_count = leadership.configuration.min_quorum_size - 1
+        witness_count = len(followers) - answer_count + 1
         bound = -NEVER
         for peer, follower in followers.items():
             if follower.applied_index >= index:
@@ -60,7 +64,7 @@ class BarrierQueue:
             arrival_times = [self._lease.probe_arrival_times[peer]]
             for witness in followers.values():
                 if witness is not follower and witness.probe_report_index >= index:
-                    arrival_times.append(witness.probe_arrival_times[peer])
+                    arrival_times.append(witness.probe_arrival_times.get(peer, NEVER))
             if len(arrival_times) < witness_count:
                 return NEVER
             bound = max(bound, sorted(arrival_times)[witness_count - 1])

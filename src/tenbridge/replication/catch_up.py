@@ -35,7 +35,7 @@ class SnapshotTransfers:
         directory.mkdir(exist_ok=True)
 
     def start_uploads(self, now: float) -> None:
-        for peer in self._core.peers:
+        for peer in self._core.log.configuration.replicas:
             if peer not in self._uploads and self._core.is_snapshot_needed_by(peer, now):
                 self._uploads[peer] = None
                 self._runtime.spawn(self._run_upload(peer))
@@ -69,7 +69,7 @@ class SnapshotTransfers:
             )
 
         def report_progress() -> None:
-            if core.leadership is not None:
+            if core.leadership is not None and peer in core.leadership.followers:
                 core.leadership.followers[peer].progress_time = read_clock()
 
         try:

@@ -9,15 +9,23 @@ a write until `complete_write`.
 from collections.abc import Sequence
 from random import Random
 
-from tenbridge.errors import LimitExceededError, NotLeaderError, OverloadedError
+from tenbridge.errors import InvalidRequestError, LimitExceededError, NotLeaderError, OverloadedError
+from tenbridge.protocol.configuration import (
+    MIN_VOTER_COUNT,
+    Configuration,
+    ReplicaState,
+    create_configuration,
+    encode_configuration,
+)
 from tenbridge.protocol.generations import get_first_term, get_generation
 from tenbridge.replication.barriers import BarrierQueue
 from tenbridge.replication.disk_lag import DiskLagMonitor
-from tenbridge.replication.election import Election
+from tenbridge.replication.election import Campaign, Election, starts_generation
 from tenbridge.replication.follower import LeaderSession
 from tenbridge.replication.leader import Leadership
 from tenbridge.replication.leases import ReadLease
 from tenbridge.replication.log import LogWrite, ReplicaLog, StoredLog
+from tenbridge.replication.membership import Reconfiguration
 from tenbridge.replication.messages import (
     Append,
     AppendAck,
@@ -35,13 +43,15 @@ from tenbridge.replication.messages import (
     VoteReply,
     VoteRequest,
 )
-from tenbridge.replication.recovery import NEVER, LogSummary, RecoveryExchange
+from tenbridge.replication.recovery import NEVER, RecoveryExchange
 from tenbridge.replication.settings import LogLimits, Timing
 from tenbridge.replication.transfer import LeadershipTransfer
 
 
 class ReplicaCore:
     """`stored` and the state machine's `applied` position are durable. `random` differs at every start.
+
+    `configuration` is the one at `applied`. The driver calls `set_site_nodes` before the first event.
 
     If `stored` is incomplete, the driver has durably marked it so, until a `LogWrite` says otherwise.
     """
@@ -50,7 +60,7 @@ class ReplicaCore:
         self,
         group: int,
         name: str,
-        members: Sequence[str],
+        configuration: Configuration,
         stored: StoredLog,
         applied: Position,
         timing: Timing,
@@ -61,22 +71,25 @@ class ReplicaCore:
     ) -> None:
         self.group = group
         self.name = name
-        self.peers = [member for member in members if member != name]
         self._timing = timing
         self._limits = limits
-        self.log = ReplicaLog(stored, applied, limits)
+        self.log = ReplicaLog(stored, applied, configuration, limits)
         self.term = max(stored.term, self.log.get_term(self.log.last_index))
         self._durable_term = self._written_term = self.term
         self._write_start_time = NEVER
         incarnation = random.getrandbits(62)
-        self.recovery = RecoveryExchange(group, self.peers, incarnation, timing, now, clock_generation)
+        self.recovery = RecoveryExchange(
+            group, name, self.log.configuration, incarnation, timing, now, clock_generation
+        )
         self.recovery.has_lost_entries = self._has_written_loss = stored.is_incomplete(applied)
         self.recovery.is_loss_stored = self._has_written_loss
-        self.lease = ReadLease(group, self.peers, incarnation, timing, now)
+        self.lease = ReadLease(group, name, incarnation, timing, now)
         self.barriers = BarrierQueue(self.lease, timing.barrier_wait_s)
-        self._election = Election(group, name, members, timing, random)
+        self._election = Election(group, name, timing, random)
         self.leadership: Leadership | None = None
-        self.is_preferred_leader = self._election.is_preferred
+        self._reconfiguration: Reconfiguration | None = None
+        # The pending barriers that precede configuration changes, which no caller awaits.
+        self._own_barriers: set[int] = set()
         self._transfer: LeadershipTransfer | None = None
         self._session: LeaderSession | None = None
         self.leader: str | None = None
@@ -94,8 +107,50 @@ class ReplicaCore:
         self._outbox: Outbox = []
         # The newest vote message for each member, until the current term is durable.
         self._withheld_votes: dict[str, VoteRequest | VoteReply] = {}
+        self.log.on_configuration_change = self._adopt_configuration
+        self._adopt_configuration()
+
+    @property
+    def configuration(self) -> Configuration:
+        """The newest configuration that this replica knows of, committed or not."""
+        return self.log.configuration if self.recovery.is_recovered else self.recovery.configuration
+
+    @property
+    def state(self) -> ReplicaState:
+        recovery, configuration = self.recovery, self.configuration
+        if not recovery.is_complete:
+            return ReplicaState.OUTDATED if recovery.is_outdated else ReplicaState.RECOVERING
+        if self.name not in configuration.replicas:
+            return ReplicaState.UNLISTED
+        if not recovery.is_recovered:
+            return ReplicaState.CATCHING_UP
+        if self.name not in configuration.voters:
+            return ReplicaState.LEARNER
+        return ReplicaState.FOLLOWER if self.leadership is None else ReplicaState.LEADER
+
+    @property
+    def is_preferred_leader(self) -> bool:
+        return self._election.is_preferred
 
     # Requests of the local node
+
+    def set_site_nodes(self, names: Sequence[str]) -> None:
+        """`names` includes every node that may hold a replica. An only replica never gets a peer."""
+        self.recovery.site_nodes = names if len(self.log.configuration.voters) > 1 else ()
+
+    def change_members(self, members: Sequence[str], observers: Sequence[str] = ()) -> bool:
+        """Return whether this target is committed. Until then, the request ends with the leadership."""
+        if self._reconfiguration is None:
+            raise self.create_not_leader_error()
+        log, voters = self.log, self.log.configuration.voters
+        target = log.configuration.assign_target(members, observers).target
+        if target != log.configuration.target and min(len(target[0]), len(voters)) < MIN_VOTER_COUNT:
+            raise InvalidRequestError(
+                f"shard {self.group} cannot change from voters={list(voters)} to members={list(members)}; "
+                f"both need at least {MIN_VOTER_COUNT} nodes"
+            )
+        self._reconfiguration.members, self._reconfiguration.observers = target
+        return target == log.configuration.target == log.get_configuration(log.commit_index).target
 
     def propose(self, payload: bytes, is_barrier: bool) -> int:
         """Append an entry and return its index. It is lost if the leadership ends before it is applied."""
@@ -125,7 +180,7 @@ class ReplicaCore:
         return NotLeaderError(f"node {self.name} is not the leader of shard {self.group}", leader=leader)
 
     def request_leadership(self) -> None:
-        if self.leadership is None and self.leader is not None and self.recovery.borrowed is None:
+        if self.leadership is None and self.leader is not None and self._can_campaign():
             self._outbox.append((self.leader, TransferRequest(self.group, self.term)))
 
     def transfer_leadership(self, candidates: Sequence[str], now: float) -> bool:
@@ -137,10 +192,17 @@ class ReplicaCore:
 
     def create_stop_notice(self, connected_peers: Sequence[str]) -> Outbox:
         """Return at most one message. The driver must send and acknowledge nothing after it."""
-        peers = [peer for peer in self.peers if peer in connected_peers]
+        configuration = self.log.configuration
+        peers = [peer for peer in configuration.voters if peer != self.name and peer in connected_peers]
         duration_s = self._timing.lease_duration_s
-        is_recovered = self.recovery.is_complete and self.recovery.borrowed is None
-        if not peers or not is_recovered or duration_s != self._timing.configured_lease_duration_s:
+        if (
+            not peers
+            or not self.recovery.is_recovered
+            or duration_s != self._timing.configured_lease_duration_s
+        ):
+            return []
+        # With more participants, the configuration could change without this replica and the notice's holder.
+        if self.name not in configuration.voters or len(configuration.participants) > 3:
             return []
         peer = max(peers, key=self.lease.probe_arrival_times.__getitem__)
         probe_id = self.lease.get_peer_probe_id(peer)
@@ -148,8 +210,8 @@ class ReplicaCore:
 
     def start_generation(self, min_generation: int, now: float) -> None:
         """Declare a loss that no replica can see on its disk."""
-        self._enter_term(get_first_term(max(self.generation + 1, min_generation)), now)
-        self._election.expedite_campaign(now)
+        self.recovery.declare_loss(min_generation)
+        self._restart_recovery(now)
 
     def join_generation(self, generation: int, now: float) -> bool:
         """Continue as a replica of `generation` whose log was cut. Return False unless this one is outdated.
@@ -186,7 +248,7 @@ class ReplicaCore:
             self._finish_recovery_round(now)
         if now >= self._election.deadline:
             self.leader = None
-            if self.recovery.borrowed is None:
+            if self._can_campaign():
                 self._start_campaign(True, now)
             else:
                 self._election.schedule_retry(now)
@@ -203,13 +265,17 @@ class ReplicaCore:
             self.disk_lag.discard_samples()
         elif self._detect_disk_lag(now) and self.leadership is not None:
             # A transfer would wait for the local disk.
-            if (successor := self.leadership.select_successor(self.peers, now)) is not None:
+            if (
+                successor := self.leadership.select_successor(self.log.configuration.voters, now)
+            ) is not None:
                 self._outbox.append((successor, CampaignRequest(self.group, self.term)))
             self._become_follower(now)
         elif self.leadership is not None and (
             not self.leadership.has_quorum(now) or now - self._write_start_time > self._timing.write_timeout_s
         ):
             self._become_follower(now)
+        else:
+            self._continue_reconfiguration(now)
 
     def _detect_disk_lag(self, now: float) -> bool:
         index = self.leadership.get_follower_majority_index() if self.leadership else self.log.commit_index
@@ -223,16 +289,21 @@ class ReplicaCore:
                 self.lease.receive_probe(sender, message, self._get_probe_index(), now)
         elif isinstance(message, RecoveryRequest):
             self._limit_lease_duration(sender, message.lease_duration_s, now)
+            if self.recovery.is_complete and self._must_recover_for(message.highest_term):
+                self._restart_recovery(now)
             self._answer_recovery_request(sender, message, now)
         elif isinstance(message, RecoveryReply):
             self._limit_lease_duration(sender, message.lease_duration_s, now)
-            self.recovery.add_reply(sender, message)
-            self._finish_recovery_round(now)
+            if self.recovery.add_reply(sender, message):
+                self._finish_recovery_round(now)
         elif isinstance(message, StopNotice):
             if self.lease.is_after_restart(sender, message.probe_id):
                 self._pending_stop_notices[sender] = message
         elif self.recovery.is_complete:
             if message.term > self.term:
+                if self._must_recover_for(message.term):
+                    self._restart_recovery(now)
+                    return
                 self._enter_term(message.term, now)
             if isinstance(message, Append):
                 self._receive_append(sender, message, now)
@@ -241,9 +312,9 @@ class ReplicaCore:
             elif isinstance(message, VoteReply):
                 self._count_vote(sender, message, now)
             elif isinstance(message, CampaignRequest):
-                if message.term == self.term and self.recovery.borrowed is None:
+                if message.term == self.term and self._can_campaign():
                     self._start_campaign(False, now)
-            elif self.leadership is not None and message.term == self.term:
+            elif self.leadership and message.term == self.term and sender in self.leadership.followers:
                 if isinstance(message, AppendAck):
                     self.leadership.receive_ack(sender, message, now)
                 elif isinstance(message, TransferRequest):
@@ -265,7 +336,64 @@ class ReplicaCore:
         self._election.record_leader_contact(now)
         self._session.receive_append(append, self._outbox)
 
+    # Configuration changes
+
+    def _adopt_configuration(self) -> None:
+        self.lease.set_configuration(self.log.configuration)
+        self._election.set_configuration(self.log.configuration)
+        self._discard_stop_notices()
+
+    def _discard_stop_notices(self) -> None:
+        """After a change, the process that follows a notice may have recovered without this replica."""
+        self._pending_stop_notices.clear()
+        self._assigned_stop_notices.clear()
+
+    def _continue_reconfiguration(self, now: float) -> None:
+        log, reconfiguration = self.log, self._reconfiguration
+        if reconfiguration is None:
+            is_committed = self.recovery.exchange_index < log.configuration_index <= log.commit_index
+            if is_committed and self.name in log.configuration.staging:
+                self.recovery.request_round(log.commit_index, now)
+        elif not reconfiguration.barrier_index and self._transfer is None:
+            if reconfiguration.plan_change(now) is not None:
+                log.append(Entry(self.term, b""))
+                self.barriers.add(log.last_index)
+                self._own_barriers.add(log.last_index)
+                reconfiguration.barrier_index = log.last_index
+            elif reconfiguration.must_resign(now):
+                self.transfer_leadership(reconfiguration.members, now)
+
+    def _complete_own_barrier(self, index: int, now: float) -> None:
+        self._own_barriers.remove(index)
+        reconfiguration = self._reconfiguration
+        if self.leadership and reconfiguration and index == reconfiguration.barrier_index:
+            reconfiguration.barrier_index = 0
+            if self._transfer is None and (configuration := reconfiguration.plan_change(now)) is not None:
+                self.leadership.append_configuration(encode_configuration(configuration), now)
+                self._continue_reconfiguration(now)
+
+    def _create_first_payload(self, campaign: Campaign) -> bytes:
+        """All replicas vote in a new generation, because the longest surviving log may be a learner's."""
+        previous, voters = self.log.configuration, tuple(campaign.list_replicas())
+        if not campaign.starts_generation or voters == previous.voters == previous.replicas:
+            return self.first_payload
+        configuration = create_configuration(voters).assign_target(*previous.target)
+        return encode_configuration(configuration, self.first_payload)
+
     # Recovery
+
+    def _must_recover_for(self, term: int) -> bool:
+        """Only the exchange tells whether a later generation has started without this replica."""
+        is_new_group = not self.log.last_index and not self.recovery.has_lost_entries
+        return get_generation(term) > self.generation and not is_new_group
+
+    def _restart_recovery(self, now: float) -> None:
+        self._session = None
+        self._withheld_votes.clear()
+        self._become_follower(now)
+        self._election.deadline = NEVER
+        self.lease.revoke()
+        self.recovery.restart(now)
 
     def _limit_lease_duration(self, peer: str, duration_s: float, now: float) -> None:
         self.lease.limit_duration(peer, duration_s)
@@ -281,24 +409,27 @@ class ReplicaCore:
             self._election.report_restart()
             if sender in self.recovery.get_awaited_peers():
                 self._outbox.append((sender, self.recovery.create_request()))
-        commit_position = self.log.get_position(self.log.commit_index)
-        reply = RecoveryReply(
+        reply = self._create_recovery_reply(request.nonce)
+        reply.stop_notice = self._assigned_stop_notices.get(sender)
+        self._outbox.append((sender, reply))
+
+    def _create_recovery_reply(self, nonce: int) -> RecoveryReply:
+        return RecoveryReply(
             self.group,
-            request.nonce,
+            nonce,
             self.term,
             self._get_durable_position(),
-            commit_position,
+            self.log.get_position(self.log.commit_index),
             self._timing.configured_lease_duration_s,
             self.log.get_term(self.log.last_index),
             self.recovery.has_lost_entries,
-            self._assigned_stop_notices[sender],
+            self.log.get_configuration(self.log.durable_index),
+            self.recovery.is_recovered,
         )
-        self._outbox.append((sender, reply))
 
     def _finish_recovery_round(self, now: float) -> None:
         recovery, was_complete = self.recovery, self.recovery.is_complete
-        summary = LogSummary(self.term, self.log.get_term(self.log.last_index), recovery.has_lost_entries)
-        if recovery.finish_round(self._get_durable_position(), summary) and (
+        if recovery.finish_round(self._create_recovery_reply(0)) and (
             not was_complete or get_generation(recovery.highest_term) > self.generation
         ):
             self._enter_term(recovery.highest_term, now)
@@ -338,19 +469,27 @@ class ReplicaCore:
 
     def _become_follower(self, now: float) -> None:
         if self.leadership is not None:
-            self.leadership = self._transfer = None
-            self.barriers.discard_unapplied()
+            self.leadership = self._transfer = self._reconfiguration = None
+            self._own_barriers.difference_update(self.barriers.discard_unapplied())
             self._election.postpone_campaign(now)
         self._election.campaign = None
         self.leader = None
 
+    def _can_campaign(self) -> bool:
+        return self.recovery.is_recovered and (
+            self.name in self.log.configuration.voters
+            or starts_generation(self.term, self._get_vote_position())
+        )
+
     def _start_campaign(self, is_pre_vote: bool, now: float) -> None:
         if not is_pre_vote:
             self._enter_term(self.term + 1, now)
-        request = self._election.start_campaign(self.term, self._get_vote_position(), is_pre_vote, now)
-        for peer in self.peers:
-            self._withheld_votes[peer] = request
-        self._withheld_votes[self.name] = VoteReply(self.group, self.term, request.ballot, True)
+        campaign = self._election.start_campaign(
+            self.term, self._get_vote_position(), is_pre_vote, self.recovery.list_site_peers(), now
+        )
+        for peer in campaign.electorate:
+            self._withheld_votes[peer] = campaign.request
+        self._withheld_votes[self.name] = VoteReply(self.group, self.term, campaign.request.ballot, True)
         self._release_votes(now)
 
     def _answer_vote_request(self, sender: str, request: VoteRequest, now: float) -> None:
@@ -379,8 +518,17 @@ class ReplicaCore:
             self._start_campaign(False, now)
             return
         self.leadership = Leadership(
-            self.group, self.term, self.peers, self.log, self._timing, self._limits, now, self.first_payload
+            self.group,
+            self.term,
+            self.name,
+            self.log,
+            self._timing,
+            self._limits,
+            now,
+            self.lease.probe_arrival_times,
+            self._create_first_payload(campaign),
         )
+        self._reconfiguration = Reconfiguration(self.name, self.leadership, self.log, self._timing)
         self.leader = self.name
         self._election.deadline = NEVER
 
@@ -423,9 +571,8 @@ class ReplicaCore:
     # Snapshots
 
     def is_snapshot_needed_by(self, peer: str, now: float) -> bool:
-        if self.leadership is None:
+        if self.leadership is None or (follower := self.leadership.followers.get(peer)) is None:
             return False
-        follower = self.leadership.followers[peer]
         return follower.needs_snapshot and self.leadership.is_responsive(follower, now)
 
     def can_install_snapshot(self, leader_term: int, position: Position) -> bool:
@@ -437,9 +584,9 @@ class ReplicaCore:
             and not self.log.contains(*position)
         )
 
-    def complete_snapshot(self, position: Position) -> None:
+    def complete_snapshot(self, position: Position, configuration: Configuration) -> None:
         """Continue from a snapshot that the state machine has installed durably."""
-        self.log.reset(position)
+        self.log.reset(position, configuration)
         self.recovery.release_position(position)
 
     # Output
@@ -456,7 +603,11 @@ class ReplicaCore:
     def take_completed_barriers(self, now: float) -> Sequence[int]:
         if not self.barriers.newest_index:
             return ()
-        return self.barriers.take_completed(self.log.applied_index, self.leadership, now)
+        indexes = self.barriers.take_completed(self.log.applied_index, self.leadership, now)
+        for index in sorted(self._own_barriers.intersection(indexes)):
+            indexes.remove(index)
+            self._complete_own_barrier(index, now)
+        return indexes
 
     def take_messages(self, now: float) -> Outbox:
         """Return the messages that are due, batching all events since the last call; renew the lease."""
@@ -477,7 +628,10 @@ class ReplicaCore:
                 outbox.append((transfer.successor, CampaignRequest(self.group, self.term)))
         elif self._session is not None:
             is_writable = self.is_writable and not self.disk_lag.has_recent_lag(now)
-            self._session.send_ack(is_heartbeat, is_writable, now, outbox)
+            exchange_index = (
+                log.commit_index if self.recovery.exchange_index >= log.configuration_index else 0
+            )
+            self._session.send_ack(is_heartbeat, is_writable, exchange_index, now, outbox)
         log.evict_payloads(consumed_index)
         # Until a generation has an entry, a read could miss acknowledged entries and not know of their loss.
         if self.is_current_generation(self._get_vote_position()):

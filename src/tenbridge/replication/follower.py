@@ -36,7 +36,9 @@ class LeaderSession:
         if append.commit_index > log.commit_index:
             log.commit_index = max(log.commit_index, min(append.commit_index, self._verified_index))
 
-    def send_ack(self, is_heartbeat: bool, is_writable: bool, now: float, outbox: Outbox) -> None:
+    def send_ack(
+        self, is_heartbeat: bool, is_writable: bool, exchange_index: int, now: float, outbox: Outbox
+    ) -> None:
         """Acknowledge newly durable and newly applied entries."""
         log = self._log
         match_index = min(max(self._verified_index, log.commit_index), log.durable_index)
@@ -44,9 +46,8 @@ class LeaderSession:
         if is_heartbeat or progress != self._acknowledged:
             self._acknowledged = progress
             ack = AppendAck(self._group, self._term, self._epoch, match_index, log.applied_index)
-            ack.is_writable = is_writable
+            ack.is_writable, ack.exchange_index = is_writable, exchange_index
             if self._barrier_index:
-                ack.probe_ages_s = {
-                    peer: now - time for peer, time in self._lease.probe_arrival_times.items()
-                }
+                times = self._lease.probe_arrival_times
+                ack.probe_ages_s = {peer: now - times[peer] for peer in log.configuration.participants}
             outbox.append((self.leader, ack))

@@ -21,6 +21,7 @@ from tenbridge.replication.messages import (
     ChunkRequest,
     Message,
     SnapshotOffer,
+    answer_without_replica,
     decode_messages,
     encode_messages,
 )
@@ -65,7 +66,10 @@ def _choose_heartbeat_phase(groups: Mapping[int, tuple[Sequence[str], StateMachi
 
 
 class ReplicationHost:
-    """`groups` maps each group to its members and local state machine. `send` is one-way and may drop.
+    """`groups` maps each local replica's group to its first members and its state machine.
+
+    The first members are the same at every node and at every start, and need not include this node.
+    `nodes` is as in `set_nodes`. `send` is one-way and may drop.
 
     The constructor reads the logs under `directory` and blocks. That directory must be on the same
     file system as the state machines, which link and rename snapshot files.
@@ -79,6 +83,7 @@ class ReplicationHost:
         send: Callable[[str, bytes], None],
         lease_duration_s: float,
         limits: LogLimits | None = None,
+        nodes: Sequence[str] = (),
     ) -> None:
         self._send_payload = send
         self._clock_monitor = ClockMonitor(lease_duration_s)
@@ -97,15 +102,22 @@ class ReplicationHost:
         heartbeat_phase = _choose_heartbeat_phase(groups)
         self.replicas: dict[int, Replica] = {}
         for group, (members, state_machine) in groups.items():
-            if node_name not in members or len(set(members)) != len(members):
+            if len(set(members)) != len(members) or (len(members) < 2 and node_name not in members):
                 raise ConfigurationError(
-                    f"members={list(members)} of shard {group} must be distinct and include {node_name!r}"
+                    f"members={list(members)} of shard {group} must be distinct, and include {node_name!r} "
+                    "if the shard has one replica"
                 )
             group_directory = get_group_directory(directory, group)
             timing = Timing(lease_duration_s, heartbeat_phase)
             self.replicas[group] = Replica(
                 group, node_name, members, state_machine, group_directory, timing, limits or LogLimits(), self
             )
+        self.set_nodes(nodes)
+
+    def set_nodes(self, names: Sequence[str]) -> None:
+        """`names` includes every node that may hold a replica. A shard's generation starts only with all."""
+        for replica in self.replicas.values():
+            replica.core.set_site_nodes(names)
 
     async def run(self) -> None:
         """Replicate until cancelled. Raises the first local failure, after which nothing is acknowledged."""
@@ -125,7 +137,7 @@ class ReplicationHost:
             raise self._failure
 
     def receive(self, sender: str, payload: bytes) -> None:
-        """Handle a payload that the node `sender` has passed to its `send`."""
+        """Handle a payload that `sender`, a node of this site, has passed to its `send`."""
         if self._loop is None:
             return
         try:
@@ -137,9 +149,10 @@ class ReplicationHost:
         try:
             for message in messages:
                 replica = self.replicas.get(message.group)
-                if replica is None or sender not in replica.core.peers:
-                    continue
-                if isinstance(message, _SNAPSHOT_MESSAGES):
+                if replica is None:
+                    if (reply := answer_without_replica(message)) is not None:
+                        self.send(sender, reply)
+                elif isinstance(message, _SNAPSHOT_MESSAGES):
                     replica.transfers.receive(sender, message)
                 else:
                     replica.core.receive(sender, message, now)

@@ -1,6 +1,6 @@
 """The leader's side of replication: flow control, the commit rule and what followers have reported."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 
 from tenbridge.replication.log import ReplicaLog
@@ -11,13 +11,17 @@ from tenbridge.replication.settings import LogLimits, Timing
 
 @dataclass(slots=True)
 class FollowerProgress:
-    """Entries in (`window_start`, `sent_index`] are in flight."""
+    """Entries in (`window_start`, `sent_index`] are in flight.
+
+    `reply_time` is that of the last reply to an append. Unlike `contact_time`, a restart does not renew it.
+    """
 
     sent_index: int
     window_start: int
     contact_time: float
     progress_time: float
-    epoch: int = 0
+    reply_time: float
+    epoch: int
     match_index: int = 0
     applied_index: int = 0
     # One index at a time is timed. After a late one, the follower is not awaited until `awaited_from`.
@@ -28,6 +32,7 @@ class FollowerProgress:
     is_append_due: bool = True
     needs_snapshot: bool = False
     is_writable: bool = True
+    exchange_index: int = 0
     # Upper bounds, on the leader's clock, of when each peer's last probe reached this follower,
     # as reported at a time when the follower durably held `probe_report_index`.
     probe_arrival_times: dict[str, float] = field(default_factory=dict)
@@ -35,17 +40,22 @@ class FollowerProgress:
 
 
 class Leadership:
-    """The state of one term as leader. It begins by appending `first_payload`, to commit earlier terms."""
+    """The state of one term as leader. It begins by appending `first_payload`, to commit earlier terms.
+
+    `followers` are all other replicas; `participants` and `voters` are subsets. `contact_times` says when
+    each peer was last heard, so that a change of leader does not postpone a demotion.
+    """
 
     def __init__(
         self,
         group: int,
         term: int,
-        peers: Sequence[str],
+        name: str,
         log: ReplicaLog,
         timing: Timing,
         limits: LogLimits,
         now: float,
+        contact_times: Mapping[str, float],
         first_payload: bytes = b"",
     ) -> None:
         self._group = group
@@ -53,25 +63,49 @@ class Leadership:
         self._log = log
         self._timing = timing
         self._limits = limits
-        self._required_follower_count = (len(peers) + 1) // 2
-        self.followers = {peer: FollowerProgress(log.last_index, log.last_index, now, now) for peer in peers}
-        log.append(Entry(term, first_payload))
+        self._name = name
+        self._contact_times = contact_times
+        self.followers: dict[str, FollowerProgress] = {}
+        # Above the epoch of every removed follower, whose replies may still arrive after it is added again.
+        self._first_epoch = 0
+        self.append_configuration(first_payload, now)
         self.visible_index = log.applied_index
         self.apply_deadline = NEVER
 
+    def append_configuration(self, payload: bytes, now: float) -> None:
+        """Append an entry that may set a configuration."""
+        index = self._log.last_index
+        self._log.append(Entry(self._term, payload))
+        self.configuration = configuration = self._log.configuration
+        for peer in self.followers.keys() - configuration.replicas:
+            self._first_epoch = max(self._first_epoch, self.followers.pop(peer).epoch + 1)
+        for peer in configuration.replicas:
+            if peer != self._name and peer not in self.followers:
+                reply_time = self._contact_times[peer]
+                self.followers[peer] = FollowerProgress(index, index, now, now, reply_time, self._first_epoch)
+        self._group_followers()
+
+    def _group_followers(self) -> None:
+        configuration, followers = self.configuration, self.followers.items()
+        self.participants = {peer: each for peer, each in followers if peer in configuration.participants}
+        self.voters = {peer: each for peer, each in followers if peer in configuration.voters}
+        self._required_follower_count = configuration.quorum_size - 1
+
     def reset_follower(self, peer: str, now: float) -> None:
         """Forget all that `peer` has reported, and ignore the replies of its earlier incarnations."""
-        last_index = self._log.last_index
-        self.followers[peer] = FollowerProgress(
-            last_index, last_index, now, now, self.followers[peer].epoch + 1
-        )
+        if (previous := self.followers.get(peer)) is not None:
+            index = self._log.last_index
+            self.followers[peer] = FollowerProgress(
+                index, index, now, now, previous.reply_time, previous.epoch + 1
+            )
+            self._group_followers()
 
     def receive_ack(self, sender: str, ack: AppendAck, now: float) -> None:
         follower = self.followers[sender]
-        follower.contact_time = now
+        follower.contact_time = follower.reply_time = now
         if ack.epoch != follower.epoch:
             return
-        follower.is_writable = ack.is_writable
+        follower.is_writable, follower.exchange_index = ack.is_writable, ack.exchange_index
         follower.applied_index = max(follower.applied_index, ack.applied_index)
         if ack.probe_ages_s is not None and ack.match_index >= follower.probe_report_index:
             follower.probe_arrival_times = {peer: now - age_s for peer, age_s in ack.probe_ages_s.items()}
@@ -89,7 +123,7 @@ class Leadership:
 
     def receive_rejection(self, sender: str, rejection: AppendRejection, now: float) -> None:
         follower = self.followers[sender]
-        follower.contact_time = now
+        follower.contact_time = follower.reply_time = now
         if rejection.epoch != follower.epoch or follower.needs_snapshot:
             return
         # The rest of the pipeline is rejected too, and must not rewind the follower again.
@@ -103,19 +137,27 @@ class Leadership:
         """Commit what a majority *including the leader* holds durably.
 
         A follower that has lost its disk relies on the leader's durable position to cover every entry
-        that its lost acknowledgements helped to commit.
+        that its lost acknowledgements helped to commit. It asks only replicas whose own logs list them as
+        voters, so an acknowledgement counts only if it covers the configuration.
         """
         log = self._log
         index = log.durable_index
         if self._required_follower_count:
-            match_indexes = sorted([follower.match_index for follower in self.followers.values()])
+            match_indexes = sorted([follower.match_index for follower in self.voters.values()])
             index = min(index, match_indexes[-self._required_follower_count])
-        if index > log.commit_index and log.get_term(index) == self._term:
+        if (
+            index > log.commit_index
+            and log.get_term(index) == self._term
+            and self._covers_configuration(index)
+        ):
             log.commit_index = index
+
+    def _covers_configuration(self, index: int) -> bool:
+        return index >= self._log.configuration_index
 
     def get_follower_majority_index(self) -> int:
         """Return the index that a majority *without the leader* holds durably, or 0."""
-        match_indexes = sorted([follower.match_index for follower in self.followers.values()], reverse=True)
+        match_indexes = sorted([follower.match_index for follower in self.voters.values()], reverse=True)
         return max(match_indexes[self._required_follower_count :], default=0)
 
     def update_visible_index(self, now: float) -> None:
@@ -126,7 +168,7 @@ class Leadership:
         """
         applied_index, timeout_s = self._log.applied_index, self._timing.apply_timeout_s
         self.visible_index, self.apply_deadline = applied_index, NEVER
-        for follower in self.followers.values():
+        for follower in self.voters.values():
             if follower.timed_index and follower.applied_index >= follower.timed_index:
                 follower.timed_index = 0
                 follower.awaited_from = now if now < follower.apply_deadline else now + timeout_s
@@ -186,28 +228,36 @@ class Leadership:
             if (
                 log.base_index < follower.match_index < index
                 and follower.is_writable
-                and now - follower.progress_time < self._timing.election_timeout_s
-                and log.count_bytes(follower.match_index, log.commit_index) < 4 * self._limits.window_bytes
+                and self.keeps_up(follower, now)
             ):
                 index = follower.match_index
         return index
+
+    def keeps_up(self, follower: FollowerProgress, now: float) -> bool:
+        log = self._log
+        return (
+            follower.match_index >= max(log.base_index, 1)
+            and now - follower.progress_time < self._timing.election_timeout_s
+            and log.count_bytes(follower.match_index, log.commit_index) < 4 * self._limits.window_bytes
+        )
 
     def is_responsive(self, follower: FollowerProgress, now: float) -> bool:
         return now - follower.contact_time < self._timing.quorum_timeout_s
 
     def select_successor(self, candidates: Sequence[str], now: float) -> str | None:
-        """Among the candidates whose disks keep up, prefer a writable one, then the longest durable log."""
+        """Among the voting candidates that keep up, prefer a writable one, then the longest durable log."""
         eligible = [
             peer
             for peer in candidates
-            if self.followers[peer].match_index >= max(self._log.base_index, 1)
+            if peer in self.voters
+            and self.followers[peer].match_index >= max(self._log.base_index, 1)
             and now - self.followers[peer].progress_time < self._timing.election_timeout_s
         ]
         writable = [peer for peer in eligible if self.followers[peer].is_writable]
         return max(writable or eligible, key=lambda peer: self.followers[peer].match_index, default=None)
 
     def has_quorum(self, now: float) -> bool:
-        responsive_count = sum([self.is_responsive(follower, now) for follower in self.followers.values()])
+        responsive_count = sum([self.is_responsive(follower, now) for follower in self.voters.values()])
         return responsive_count >= self._required_follower_count
 
     def get_sent_index(self, now: float) -> int:

@@ -1,10 +1,11 @@
 """Read leases, and the rule that drops them after the local clock was frozen."""
 
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
+from tenbridge.protocol.configuration import Configuration
 from tenbridge.replication.messages import Outbox, Probe
 from tenbridge.replication.settings import CLOCK_GAIN_TOLERANCE_S, MAX_CLOCK_DRIFT, Timing
 
@@ -20,34 +21,42 @@ class _AnsweredProbe(NamedTuple):
 class ReadLease:
     """Both sides of the probe protocol for one replica.
 
-    A probe is *answered* when a majority, including this replica, have given their last log index,
+    A probe is *answered* when a majority of the voters have given their last log index,
     and *satisfied* when the highest of them is applied. The replica has then applied every entry that
     was committed when the probe was sent, and its lease lasts until that time plus the lease duration.
+    A replica that is no voter confirms reads in this way too, but holds no lease: barriers do not await it.
 
-    That duration is the shortest setting among all replicas, so it ends within the barrier wait of any
+    That duration is the shortest setting among all participants, so it ends within the barrier wait of any
     leader. This class keeps it current in `timing`. Proof: journal/unequal-lease-durations.md.
     """
 
-    def __init__(self, group: int, peers: Sequence[str], incarnation: int, timing: Timing, now: float):
+    def __init__(self, group: int, name: str, incarnation: int, timing: Timing, now: float):
         self._group = group
-        self._peers = peers
-        self._required_answer_count = (len(peers) + 1) // 2
+        self._name = name
         self._timing = timing
-        self._peer_durations_s = dict.fromkeys(peers, float("inf"))
+        self._peer_durations_s = defaultdict[str, float](lambda: float("inf"))
         # Answers to probes up to these ids may come from a peer's earlier process.
-        self._peer_restart_ids = dict.fromkeys(peers, incarnation)
+        self._peer_restart_ids = defaultdict[str, int](lambda: incarnation)
         # Ids start at the random incarnation, so answers to an earlier process match no probe.
         self._probe_id = self._answered_id = self._urgent_id = self.satisfied_id = incarnation
         self._probe_expiries: deque[float] = deque(maxlen=_MAX_TRACKED_PROBES)
         self._answers: dict[str, tuple[int, int]] = {}
         self._unsatisfied: deque[_AnsweredProbe] = deque()
         self._requested_id = incarnation + 1
-        self._peer_probe_ids = dict.fromkeys(peers, 0)
+        self._peer_probe_ids = defaultdict[str, int](int)
         self._urgent_peers: list[str] = []
         # `granted_expiry` ignores `revoke`, so it tells whether the replica keeps up with its group.
         self.expiry = self.granted_expiry = float("-inf")
         # An earlier process may have received a probe until just now.
-        self.probe_arrival_times = dict.fromkeys(peers, now)
+        self.probe_arrival_times = defaultdict[str, float](lambda: now)
+
+    def set_configuration(self, configuration: Configuration) -> None:
+        """Call it before any other method. A probe proves nothing about commits after the next change."""
+        self._peers = [name for name in configuration.replicas if name != self._name]
+        self._voters = configuration.voters
+        self._is_voter = self._name in configuration.voters
+        self._required_answer_count = configuration.quorum_size - self._is_voter
+        self.revoke()
 
     def is_held(self, now: float) -> bool:
         return now < self.expiry
@@ -125,6 +134,8 @@ class ReadLease:
                 self.request_probe()
         if probe_id <= self.satisfied_id or not 0 <= self._probe_id - probe_id < len(self._probe_expiries):
             return
+        if sender not in self._voters:
+            return
         self._answers[sender] = (probe_id, probe.last_index)
         # An answer to a later probe was also given after this one was sent.
         indexes = sorted([index for answered_id, index in self._answers.values() if answered_id >= probe_id])
@@ -148,7 +159,8 @@ class ReadLease:
         """Extend the lease by the probes that `applied_index` satisfies."""
         while self._unsatisfied and self._unsatisfied[0].target_index <= applied_index:
             self.satisfied_id, _, self.granted_expiry = self._unsatisfied.popleft()
-            self.expiry = self.granted_expiry
+            if self._is_voter:
+                self.expiry = self.granted_expiry
 
 
 @dataclass(slots=True)

@@ -2,10 +2,11 @@
 
 from array import array
 from bisect import bisect_left, bisect_right
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from tenbridge.protocol.configuration import Configuration, find_configuration
 from tenbridge.replication.messages import Entry, Position
 from tenbridge.replication.settings import ENTRY_OVERHEAD_BYTES, LogLimits
 
@@ -18,7 +19,8 @@ class StoredLog:
     """What a disk holds: the current term, and the term and payload size of each entry after `base`.
 
     The state machine once held the entries up to `compacted_index` durably. An empty log has no `base`
-    that would tell so. The log once reached `synced_position` durably.
+    that would tell so. The log once reached `synced_position` durably. `configurations` has the index and
+    the configuration of each entry that sets one.
     """
 
     term: int = 0
@@ -26,6 +28,12 @@ class StoredLog:
     entries: list[tuple[int, int]] = field(default_factory=list)
     compacted_index: int = 0
     synced_position: Position = field(default=Position(0, 0))
+    configurations: list[tuple[int, Configuration]] = field(default_factory=list)
+
+    def append(self, term: int, payload: bytes) -> None:
+        self.entries.append((term, len(payload)))
+        if (configuration := find_configuration(payload)) is not None:
+            self.configurations.append((self.last_position.log_index, configuration))
 
     @property
     def last_position(self) -> Position:
@@ -57,6 +65,9 @@ class StoredLog:
         """Make `previous` the last position. A log that does not contain it is discarded entirely."""
         if not self.contains(previous):
             self.base = previous
+            self.configurations.clear()
+        while self.configurations and self.configurations[-1][0] > previous.log_index:
+            self.configurations.pop()
         del self.entries[previous.log_index - self.base.log_index :]
 
 
@@ -74,22 +85,35 @@ class ReplicaLog:
 
     A payload that is not cached sets `missing_index`; the driver then reads from that index and
     calls `add_loaded_entries`.
+
+    `configuration` is the one at `last_index`, committed or not. No later entry than `configuration_index`
+    sets one.
     """
 
     last_index: int
+    configuration: Configuration
+    configuration_index: int
 
-    def __init__(self, stored: StoredLog, applied: Position, limits: LogLimits) -> None:
+    def __init__(
+        self, stored: StoredLog, applied: Position, applied_configuration: Configuration, limits: LogLimits
+    ) -> None:
         self._limits = limits
+        self.on_configuration_change: Callable[[], None] = lambda: None
         if not stored.contains(applied):
             stored = StoredLog(stored.term, applied)
-        self.reset(stored.base)
+        self.reset(stored.base, applied_configuration)
+        self._configurations = [(applied.log_index, applied_configuration)]
+        for index, configuration in stored.configurations:
+            if index > applied.log_index:
+                self._configurations.append((index, configuration))
+        self._select_last_configuration()
         for term, payload_size in stored.entries:
             self._append_metadata(term, payload_size)
         self.durable_index = self._written_index = self._evicted_index = self.last_index
         self.commit_index = self.applied_index = applied.log_index
 
-    def reset(self, base: Position) -> None:
-        """Discard all entries. The state machine durably holds everything up to `base`."""
+    def reset(self, base: Position, configuration: Configuration) -> None:
+        """Discard all entries. The state machine durably holds `configuration` and all up to `base`."""
         self.base_index = self.last_index = self.commit_index = self.applied_index = base.log_index
         self.durable_index = self._written_index = self._evicted_index = base.log_index
         self.missing_index = 0
@@ -98,6 +122,16 @@ class ReplicaLog:
         self._cumulative_bytes = array("q", [0])
         self._recent: dict[int, Entry] = {}
         self._loaded: dict[int, Entry] = {}
+        self._configurations = [(base.log_index, configuration)]
+        self._select_last_configuration()
+
+    def get_configuration(self, index: int) -> Configuration:
+        """`index` is not below the state machine's position at the start or at the last snapshot."""
+        return next(each for first_index, each in reversed(self._configurations) if first_index <= index)
+
+    def _select_last_configuration(self) -> None:
+        self.configuration_index, self.configuration = self._configurations[-1]
+        self.on_configuration_change()
 
     def get_term(self, index: int) -> int:
         if index < self.base_index:
@@ -128,6 +162,9 @@ class ReplicaLog:
     def append(self, entry: Entry) -> None:
         self._append_metadata(entry.term, len(entry.payload))
         self._recent[self.last_index] = entry
+        if (configuration := find_configuration(entry.payload)) is not None:
+            self._configurations.append((self.last_index, configuration))
+            self._select_last_configuration()
 
     def _append_metadata(self, term: int, payload_size: int) -> None:
         self._terms.append(term)
@@ -156,6 +193,9 @@ class ReplicaLog:
         self.durable_index = min(self.durable_index, index)
         self._written_index = min(self._written_index, index)
         self._evicted_index = min(self._evicted_index, index)
+        while self.configuration_index > index:
+            self._configurations.pop()
+            self._select_last_configuration()
 
     def compact(self, index: int) -> None:
         """Forget the entries up to `index`, which are durable, applied and flushed."""
@@ -165,6 +205,8 @@ class ReplicaLog:
         self._loaded.clear()
         self.missing_index = 0
         self.base_index = index
+        while len(self._configurations) > 1 and self._configurations[1][0] <= index:
+            del self._configurations[0]
 
     @property
     def has_unwritten_entries(self) -> bool:

@@ -6,6 +6,8 @@ from typing import NamedTuple
 
 import msgspec
 
+from tenbridge.protocol.configuration import Configuration
+
 logger = logging.getLogger(__name__)
 
 
@@ -46,6 +48,7 @@ class AppendAck(GroupMessage, tag=1):
 
     While a barrier is pending, `probe_ages_s` gives the time since each peer's last probe arrived.
     `is_writable` says whether the sender's node could accept writes as the leader.
+    The sender has run a recovery round since its configuration at `exchange_index` was committed.
     """
 
     term: int
@@ -54,6 +57,7 @@ class AppendAck(GroupMessage, tag=1):
     applied_index: int
     probe_ages_s: dict[str, float] | None = None
     is_writable: bool = True
+    exchange_index: int = 0
 
 
 class AppendRejection(GroupMessage, tag=2):
@@ -77,6 +81,7 @@ class VoteReply(GroupMessage, tag=4):
     term: int
     ballot: int
     is_granted: bool
+    has_replica: bool = True
 
 
 class Probe(GroupMessage, tag=5):
@@ -97,6 +102,7 @@ class RecoveryRequest(GroupMessage, tag=6):
     incarnation: int
     nonce: int
     lease_duration_s: float
+    highest_term: int = 0
 
 
 class StopNotice(GroupMessage, tag=13):
@@ -114,6 +120,8 @@ class StopNotice(GroupMessage, tag=13):
 class RecoveryReply(GroupMessage, tag=7):
     """`last_term` is the term of the sender's last entry, durable or not.
 
+    `configuration` is the one at `durable_position`, and None if the sender has no replica.
+    `is_recovered` says that the sender's own exchange has ruled out an old disk.
     `stop_notice` is that of the recipient's previous process.
     """
 
@@ -124,6 +132,8 @@ class RecoveryReply(GroupMessage, tag=7):
     lease_duration_s: float
     last_term: int = 0
     has_lost_entries: bool = False
+    configuration: Configuration | None = None
+    is_recovered: bool = False
     stop_notice: StopNotice | None = None
 
 
@@ -168,6 +178,20 @@ CoreMessage = Append | AppendAck | AppendRejection | ElectionMessage | Probe | R
 SnapshotMessage = SnapshotOffer | ChunkRequest | Chunk
 Message = CoreMessage | SnapshotMessage
 Outbox = list[tuple[str, Message]]
+
+
+def answer_without_replica(message: Message) -> Message | None:
+    """A node without a replica of the group counts as one that has lost its disk.
+
+    Only the first leader of a generation counts its vote.
+    """
+    if isinstance(message, RecoveryRequest):
+        start = Position(0, 0)
+        return RecoveryReply(message.group, message.nonce, 0, start, start, float("inf"), 0, True)
+    if isinstance(message, VoteRequest):
+        return VoteReply(message.group, message.term, message.ballot, True, has_replica=False)
+    return None
+
 
 encode_messages = msgspec.msgpack.Encoder().encode
 _decode_all = msgspec.msgpack.Decoder(list[Message]).decode

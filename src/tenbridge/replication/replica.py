@@ -12,6 +12,7 @@ from msgspec import Struct
 
 from tenbridge.clock import read_clock
 from tenbridge.errors import CorruptionError, TenbridgeError, UnavailableError
+from tenbridge.protocol.configuration import Configuration, ReplicaState, create_configuration
 from tenbridge.protocol.generations import get_generation
 from tenbridge.replication.catch_up import SnapshotTransfers
 from tenbridge.replication.core import ReplicaCore
@@ -27,6 +28,7 @@ from tenbridge.storage.generation import read_clock_generation
 logger = logging.getLogger(__name__)
 
 _LOG_DIRECTORY = "log"
+_MEMBER_POLL_INTERVAL_S = 0.05
 
 
 class ReplicationStatus(Struct, frozen=True, kw_only=True):
@@ -36,6 +38,8 @@ class ReplicationStatus(Struct, frozen=True, kw_only=True):
     status and scheduling; only `Replica.has_lease` permits a read.
     """
 
+    state: ReplicaState
+    configuration: Configuration
     is_leader: bool
     leader: str | None
     term: int
@@ -73,7 +77,10 @@ def _require_all_entries(stored: StoredLog, applied_index: int, directory: Path)
 
 
 class Replica:
-    """Connects a `ReplicaCore` to its disk, its state machine and the callers that wait on it."""
+    """Connects a `ReplicaCore` to its disk, its state machine and the callers that wait on it.
+
+    `members` are the group's first voters, which apply until the log sets a configuration.
+    """
 
     def __init__(
         self,
@@ -106,10 +113,11 @@ class Replica:
             if stored.entries:
                 logger.warning("the log of shard %d lacks applied_index=%d", group, applied.log_index)
                 segments.discard_entries(applied.log_index)
+        initial_configuration = create_configuration(members)
         self.core = ReplicaCore(
             group,
             name,
-            members,
+            state_machine.configuration or initial_configuration,
             stored,
             applied,
             timing,
@@ -118,13 +126,14 @@ class Replica:
             read_clock(),
             read_clock_generation(),
         )
-        self.storage = ReplicaStorage(self.core, segments, state_machine, limits, runtime)
+        self.storage = ReplicaStorage(
+            self.core, segments, state_machine, initial_configuration, limits, runtime
+        )
         self.transfers = SnapshotTransfers(self.core, self.storage, directory / "snapshots", runtime)
         self._state_machine = state_machine
         self._runtime = runtime
         self.lease = self.core.lease
         self.barrier_wait_s = timing.barrier_wait_s
-        self.is_preferred_leader = self.core.is_preferred_leader
         self.lease_lapse_count = 0
         self._lapsed_expiry = self.lease.granted_expiry
         self._is_stopped = False
@@ -140,6 +149,19 @@ class Replica:
     @property
     def is_leader(self) -> bool:
         return self.core.leadership is not None and not self._is_stopped
+
+    @property
+    def is_preferred_leader(self) -> bool:
+        return self.core.is_preferred_leader
+
+    @property
+    def state(self) -> ReplicaState:
+        return self.core.state
+
+    @property
+    def configuration(self) -> Configuration:
+        """The newest configuration that this replica knows of. It may be uncommitted or out of date."""
+        return self.core.configuration
 
     @property
     def leader(self) -> str | None:
@@ -195,6 +217,8 @@ class Replica:
 
     def get_status(self) -> ReplicationStatus:
         return ReplicationStatus(
+            state=self.state,
+            configuration=self.configuration,
             is_leader=self.is_leader,
             leader=self.leader,
             term=self.core.term,
@@ -216,6 +240,22 @@ class Replica:
         self._proposal_term = self.core.term
         return await future
 
+    async def change_members(self, members: Sequence[str], observers: Sequence[str] = ()) -> None:
+        """Return once this target is committed. Every leader then moves the roles toward it.
+
+        A later call replaces the target of an earlier one, so calls must not overlap.
+        """
+        while not self._is_stopped:
+            if self.core.change_members(members, observers):
+                return
+            await asyncio.sleep(_MEMBER_POLL_INTERVAL_S)
+        raise self._create_stopped_error()
+
+    async def read_configuration(self) -> Configuration:
+        """Return a committed configuration that is no older than the one committed before this call."""
+        await self.confirm_read()
+        return self.core.log.get_configuration(self.core.log.applied_index)
+
     def request_leadership(self) -> None:
         """Ask the leader to transfer the leadership to this replica. The request may be lost or ignored."""
         self.core.request_leadership()
@@ -224,7 +264,7 @@ class Replica:
     def resign_leadership(self) -> bool:
         """Start a transfer to the most up-to-date follower. Return False if there is none to wait for."""
         self._runtime.schedule(self.core.group)
-        return self.core.transfer_leadership(self.core.peers, read_clock())
+        return self.core.transfer_leadership(self.core.log.configuration.voters, read_clock())
 
     def resign_to_writable_follower(self) -> None:
         """Without such a follower this replica stays the leader, and still commits deletes."""

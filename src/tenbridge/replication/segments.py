@@ -108,7 +108,7 @@ class SegmentedLog:
                 else:
                     stored.discard_after(Position(record.previous_term, record.log_index - 1))
                     del self._locations[len(stored.entries) :]
-                    stored.entries.append((record.term, len(record.payload)))
+                    stored.append(record.term, record.payload)
                     self._locations.append(location)
         for directory in (self._directory, self._directory.parent, self._directory.parent.parent):
             sync_path(directory)

@@ -41,6 +41,7 @@ class Timing:
         self.leader_stickiness_s = lease_duration_s * 0.3
         self.quorum_timeout_s = lease_duration_s
         self.write_timeout_s = lease_duration_s * 4
+        self.demotion_timeout_s = lease_duration_s * 6
         self.disk_lag_expiry_s = lease_duration_s * 8
 
     def get_next_heartbeat(self, now: float) -> float:

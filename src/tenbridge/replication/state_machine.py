@@ -3,6 +3,8 @@
 from pathlib import Path
 from typing import Any, Protocol
 
+from tenbridge.protocol.configuration import Configuration
+
 
 class StateMachine(Protocol):
     """`flush`, `create_snapshot` and `install_snapshot` never overlap each other.
@@ -17,6 +19,10 @@ class StateMachine(Protocol):
     @property
     def applied_term(self) -> int:
         """The term of the entry at `applied_index`."""
+
+    @property
+    def configuration(self) -> Configuration | None:
+        """That of the last applied `ConfigureCommand`, stored atomically with `applied_index`."""
 
     def apply_entry(self, index: int, term: int, payload: bytes) -> object:
         """Apply one entry in the event loop and return the proposer's result. `b""` is a no-op."""

@@ -7,6 +7,7 @@ from contextlib import asynccontextmanager
 from pathlib import Path
 
 from tenbridge.clock import read_clock
+from tenbridge.protocol.configuration import Configuration
 from tenbridge.replication.core import ReplicaCore
 from tenbridge.replication.messages import Entry, Position
 from tenbridge.replication.runtime import Runtime
@@ -27,12 +28,14 @@ class ReplicaStorage:
         core: ReplicaCore,
         segments: SegmentedLog,
         state_machine: StateMachine,
+        initial_configuration: Configuration,
         limits: LogLimits,
         runtime: Runtime,
     ) -> None:
         self._core = core
         self._segments = segments
         self._state_machine = state_machine
+        self._initial_configuration = initial_configuration
         self._limits = limits
         self._runtime = runtime
         # Whoever needs both locks takes the state machine's first.
@@ -175,7 +178,8 @@ class ReplicaStorage:
         async with self._state_machine_lock, self._lock_segments():
             if self._core.can_install_snapshot(leader_term, position):
                 self._state_machine.install_snapshot(directory, prepared)
-                self._core.complete_snapshot(position)
+                configuration = self._state_machine.configuration or self._initial_configuration
+                self._core.complete_snapshot(position, configuration)
                 self._runtime.schedule(self._core.group)
                 logger.info("shard %d installed a snapshot at index=%d", self._core.group, position.log_index)
                 await self._runtime.run_blocking(self._segments.discard_entries, position.log_index)

@@ -105,6 +105,10 @@ def _list_problems(site: SiteEntry, nodes: Sequence[NodeStatus], record: Rollout
                 problem = f"waits for {', '.join(replica.awaited_peers)} before it recovers"
             elif not replica.caught_up:
                 problem = "is catching up on"
+            elif (
+                not replica.is_voter and replica.configuration and node.name in replica.configuration.members
+            ):
+                problem = "does not vote yet in"
             elif replica.missing_vector_counts.get(version) != 0:
                 problem = f"lacks vectors of version {version} in"
             elif not replica.has_term_index:

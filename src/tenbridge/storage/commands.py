@@ -6,6 +6,7 @@ from tenbridge.protocol.access_api import AccessRequest
 from tenbridge.protocol.access_requests import Decision
 from tenbridge.protocol.administration import AdminAction
 from tenbridge.protocol.backup import BackupPosition
+from tenbridge.protocol.configuration import ConfigureCommand
 from tenbridge.protocol.data_loss import DataLoss, PolicyCopy
 from tenbridge.protocol.documents import StoredPair, TrainingPair
 from tenbridge.protocol.policy import SitePolicy, StoredToken, TrainingSettings
@@ -360,6 +361,7 @@ Command = (
     | ReinstatePolicyCommand
     | RecordLossCommand
     | StartTermCommand
+    | ConfigureCommand
     | MarkDeletedCasesCommand
     | RestorePrivateFlagCommand
     | EraseReferencesCommand

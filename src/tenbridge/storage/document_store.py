@@ -48,6 +48,7 @@ FORMAT_VERSION = 3
 MAX_BACKBONE_COUNT = 2
 PAIRS_PER_ERASURE_PAGE = 1_024
 
+CONFIGURATION_VALUE = "configuration"
 LAST_ENTRY_PREFIX = b"L"  # past term -> its last EntryId
 _IDS = b"c"  # first row of a put -> ids of its rows, empty once erased
 _FEATURES = b"f"  # backbone id, live row -> int8 features of its text
@@ -188,6 +189,8 @@ def start_restored_generation(database: Rdict, min_generation: int) -> int:
     database.put(LAST_ENTRY_PREFIX + _pack_number(term), _encode(last_entry))
     database.put(POSITION_KEY, _encode((index, get_first_term(generation))))
     database.put(_VALUE + b"loss_generation", _encode(generation))
+    # The voters are now the nodes on which the backup is installed.
+    database.delete(_VALUE + CONFIGURATION_VALUE.encode())
     return get_first_term(generation)
 
 

@@ -4,7 +4,7 @@ import logging
 import threading
 from collections.abc import Callable
 from pathlib import Path
-from typing import Any
+from typing import Any, cast
 
 import msgspec
 from msgspec.structs import replace
@@ -16,6 +16,7 @@ from tenbridge.errors import (
     UnavailableError,
     VersionNotReadyError,
 )
+from tenbridge.protocol.configuration import Configuration, ConfigureCommand
 from tenbridge.protocol.data_loss import DataLoss
 from tenbridge.protocol.documents import decode_document
 from tenbridge.protocol.generations import GENERATION_DURATION_MS, get_generation
@@ -65,7 +66,7 @@ from tenbridge.storage.commands import (
     decode_command,
 )
 from tenbridge.storage.database import DatabaseDirectory, translate_errors
-from tenbridge.storage.document_store import DocumentStore, read_row_table
+from tenbridge.storage.document_store import CONFIGURATION_VALUE, DocumentStore, read_row_table
 from tenbridge.storage.hidden_records import HiddenRecords
 from tenbridge.storage.legacy_restore.marks import mark_deleted_documents
 from tenbridge.storage.legacy_restore.replay import MergeCommand, replay_backup_policy, replay_merge_command
@@ -121,6 +122,7 @@ class ShardState:
 
     applied_index: int
     applied_term: int
+    configuration: Configuration | None
     control: ControlState
     record: RolloutRecord | None
 
@@ -176,6 +178,10 @@ class ShardState:
         with translate_errors(self._database_path):
             if is_control_change:
                 self._start_generation(term)
+            if isinstance(command, ConfigureCommand):
+                self.configuration = command.configuration
+                self.store.write_value(CONFIGURATION_VALUE, self.configuration)
+                command = decode_command(command.payload) if command.payload else None
             if isinstance(command, KeyedCommand) and self.recovery.state.is_restoring:
                 # The leader proposed this write before it had applied the start of the import.
                 result = UnavailableError(f"the shard {self.recovery.describe_refusal()}")
@@ -269,6 +275,7 @@ class ShardState:
         with translate_errors(self._database_path, is_opening=True):
             self.store = DocumentStore(self._database_path, table)
             self.control = self.store.read_value("control", ControlState, ControlState())
+            self.configuration = self.store.read_value(CONFIGURATION_VALUE, cast(Any, Configuration), None)
             self._load_manifests()
             self.access_requests = AccessRequestStore(self.store)
             self.term_history = TermHistory(self.store)

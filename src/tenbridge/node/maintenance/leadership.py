@@ -10,6 +10,7 @@ from tenbridge.node.maintenance.stalls import StallMonitor
 from tenbridge.node.state.backlog import BacklogMonitor
 from tenbridge.node.state.shards import LocalShards, ShardReplica
 from tenbridge.node.state.versions import VersionSlots
+from tenbridge.protocol.configuration import ReplicaState
 from tenbridge.service import TaskSet
 
 CHECK_INTERVAL_S = 1.0
@@ -29,8 +30,7 @@ class LeadershipBalancer:
         self._slots = slots
         self._stalls = stalls
         self._backlog = BacklogMonitor(shards)
-        preferred_shards = [shard for shard, each in shards.replicas.items() if each.log.is_preferred_leader]
-        self._passed_check_counts = dict.fromkeys(preferred_shards, 0)
+        self._passed_check_counts = dict.fromkeys(shards.replicas, 0)
         self._failed_check_counts = dict.fromkeys(shards.replicas, 0)
         self._task = tasks.run_periodically(
             self._update_leaderships, CHECK_INTERVAL_S, "balance shard leaders"
@@ -62,11 +62,12 @@ class LeadershipBalancer:
             self._passed_check_counts[shard] = check_count % REQUIRED_CHECK_COUNT
 
     def _is_candidate(self, replica: ShardReplica) -> bool:
-        """Whether `replica` is a follower that could accept writes at once."""
-        status = replica.log.get_status()
+        """Whether `replica` is the preferred leader, and a follower that could accept writes at once."""
+        if not replica.log.is_preferred_leader or replica.log.state != ReplicaState.FOLLOWER:
+            return False
         is_slow = self._shards.has_slow_disk or replica.log.core.disk_lag.has_recent_lag(read_clock())
-        is_ready = status.caught_up and replica.record is not None and not is_slow
-        return is_ready and not status.is_leader and self._can_accept_writes(replica)
+        is_ready = replica.log.is_caught_up and replica.record is not None and not is_slow
+        return is_ready and self._can_accept_writes(replica)
 
     def _can_accept_writes(self, replica: ShardReplica) -> bool:
         """Before the site's first model, no replica is a better leader than another."""

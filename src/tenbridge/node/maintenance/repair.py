@@ -27,8 +27,7 @@ class DatabaseRepair:
         self.is_restart_requested = False
         self._shards = shards
         self._request_stop = request_stop
-        names = {name for replica in shards.replicas.values() for name in replica.members}
-        self._peers = [network.get_peer(name) for name in names - {network.identity.name}]
+        self._network = network
         tasks.run_periodically(self._check_databases, CHECK_INTERVAL_S, "check databases")
 
     def is_repair_needed(self) -> bool:
@@ -43,10 +42,17 @@ class DatabaseRepair:
             directory = replica.state.directory
             if directory.has_quarantined_database and replica.log.is_caught_up:
                 await asyncio.to_thread(directory.remove_quarantined_databases)
-        # A restarted node waits for all its peers, which would take its intact shards out of service.
-        if self.is_repair_needed() and all(peer.is_connected for peer in self._peers):
+        if self.is_repair_needed() and self._can_recover():
             self.is_restart_requested = True
             self._request_stop()
+
+    def _can_recover(self) -> bool:
+        """A restarted node waits for all voters, which would take its intact shards out of service."""
+        replicas = self._shards.replicas.values()
+        names = {name for replica in replicas for name in replica.log.configuration.participants}
+        return all(
+            self._network.get_peer(name).is_connected for name in names - {self._network.identity.name}
+        )
 
 
 def restart_process() -> NoReturn:

@@ -7,6 +7,7 @@ Any other disk stays excluded, because it may hold the only copy of acknowledged
 import logging
 
 from tenbridge.node.state.shards import LocalShards, ShardReplica
+from tenbridge.protocol.configuration import ConfigureCommand, ReplicaState
 from tenbridge.protocol.data_loss import FIND_CONTINUATION, ContinuationRequest, EntryId
 from tenbridge.protocol.method import Identity
 from tenbridge.service import TaskSet
@@ -30,7 +31,7 @@ class ReadmissionService:
         """All replicas join together, because the process then restarts."""
         generations: dict[ShardReplica, int] = {}
         for replica in self._shards.replicas.values():
-            if replica.log.core.recovery.is_outdated and (
+            if replica.log.state == ReplicaState.OUTDATED and (
                 entry := await _find_last_entry(replica, replica.log.last_position.term)
             ):
                 request = ContinuationRequest(replica.shard, entry, self._shards.generation.number)
@@ -63,4 +64,6 @@ async def _find_last_entry(replica: ShardReplica, term: int) -> EntryId | None:
     if first_entry is None or first_entry.term != term:
         return None
     command = decode_command(first_entry.payload) if first_entry.payload else None
+    if isinstance(command, ConfigureCommand) and command.payload:
+        command = decode_command(command.payload)
     return EntryId(term, indexes[-1], command.leader_id if isinstance(command, StartTermCommand) else 0)

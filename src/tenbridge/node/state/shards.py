@@ -238,6 +238,7 @@ class LocalShards:
             groups,
             self._send_payload,
             lease_duration_s,
+            nodes=[node.name for node in site.nodes],
         )
         self.replicas = {
             shard: ShardReplica(shard, members, state, self.host.replicas[shard])
