@@ -24,6 +24,7 @@ from tenbridge.audit.origins import SearchAuditor
 from tenbridge.config import AuditConfig
 from tenbridge.gateway.routes.search import SearchRoute
 from tenbridge.gateway.search.metrics import SearchMetrics
+from tenbridge.gateway.search.turns import TurnQueue
 from tenbridge.protocol.api import Coverage, Hit, SearchResponse
 from tenbridge.security import certificates
 from tenbridge.security.tokens import TokenVerifier, create_token
@@ -40,6 +41,8 @@ RESPONSE = SearchResponse(
 
 
 class ConstantEngine:
+    turns = TurnQueue()
+
     async def search(self, *_: object) -> SearchResponse:
         await asyncio.sleep(0)
         return RESPONSE

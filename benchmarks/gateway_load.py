@@ -97,9 +97,9 @@ def create_searches(arguments: argparse.Namespace, token: str, model_file: Path)
 
 
 async def send_searches(
-    arguments: argparse.Namespace, url: str, ca_file: Path, searches: list[Search], rate: float, start: float
+    arguments: argparse.Namespace, url: str, ca_file: Path, searches: list[Search], rate: float, barrier
 ) -> list[tuple[str, float]]:
-    """Send Poisson arrivals from `start` on. Return each response's kind and latency after the warm-up."""
+    """Send Poisson arrivals after `barrier`. Return each response's kind and latency after the warm-up."""
     pool = ConnectionPool(url, ssl.create_default_context(cafile=ca_file), arguments.max_connections)
     await pool.open_connections(arguments.connections)
     generator, responses = random.Random(f"{arguments.seed}/{os.sched_getaffinity(0)}"), []
@@ -109,8 +109,8 @@ async def send_searches(
         responses.append((search, due_time, time.monotonic() - due_time, status, body))
 
     gc.disable()
-    await asyncio.sleep(start - time.monotonic())
-    due_time = start
+    barrier.wait(STARTUP_TIMEOUT_S)
+    due_time = start = time.monotonic()
     while (due_time := due_time + generator.expovariate(rate)) < start + WARM_UP_S + arguments.duration:
         while time.monotonic() < due_time:
             await asyncio.sleep(0)
@@ -212,14 +212,22 @@ def measure_gateway(arguments: argparse.Namespace, directory: Path) -> None:
     with run_servers(arguments, directory, cores) as pid, ProcessPoolExecutor(arguments.clients) as executor:
         client_cores = list(itertools.islice(cores, arguments.clients))
         os.sched_setaffinity(0, client_cores)
+        barrier = multiprocessing.Manager().Barrier(arguments.clients + 1)
         searches = create_searches(arguments, site.tokens["analyst"], model_file)
         wait_for_gateway(site, ca_file, arguments.gateway_processes)
         for rate in arguments.rates:
             counters = read_counters(site, ca_file)
-            start = time.monotonic() + 0.3 + 0.003 * arguments.connections * arguments.clients
-            parameters = (arguments, site.gateway_urls[0], ca_file, searches, rate / arguments.clients, start)
+            parameters = (
+                arguments,
+                site.gateway_urls[0],
+                ca_file,
+                searches,
+                rate / arguments.clients,
+                barrier,
+            )
             futures = [executor.submit(run_client, core, *parameters) for core in client_cores]
-            time.sleep(start + WARM_UP_S - time.monotonic())
+            barrier.wait(STARTUP_TIMEOUT_S)
+            time.sleep(WARM_UP_S)
             start_cpu_s = read_cpu_time(pid)
             time.sleep(arguments.duration)
             cpu_s = read_cpu_time(pid) - start_cpu_s

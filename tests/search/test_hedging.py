@@ -97,6 +97,18 @@ def test_budget_limits_hedges_to_its_ratio():
     assert hedge_count == pytest.approx(HEDGE_BUDGET_RATIO * 1000, abs=5)
 
 
+@pytest.mark.parametrize(("slow_names", "expected_names"), [("b", "ac"), ("bc", "a")])
+def test_no_hedge_is_sent_while_all_other_nodes_are_as_slow(slow_names, expected_names):
+    harness = Harness(max_hedges=1)
+    fanout = harness.start_fanout()
+    for name in slow_names:
+        harness.targets[name].service_time_s = 0.05
+    fanout.send_hedges(START + 0.05)
+    assert "".join(attempt.target.name for attempt in harness.sent) == expected_names
+    fanout.send_hedges(START + 0.11)
+    assert len(harness.sent) == 2
+
+
 def test_failover_needs_no_budget_and_reports_the_most_specific_reason():
     harness = Harness(max_hedges=0, max_saved_hedges=0)
     fanout = harness.start_fanout()

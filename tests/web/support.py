@@ -70,7 +70,7 @@ class RawClient:
 
 
 @asynccontextmanager
-async def start_server(directory, audit=None):
+async def start_server(directory, audit=None, extra_routes=()):
     state = SimpleNamespace(started_count=0, cancelled_count=0, release=asyncio.Event())
     admission = WriteAdmission()
 
@@ -107,6 +107,7 @@ async def start_server(directory, audit=None):
         Route("POST", "/write", echo_write, "", ["loader"]),
         Route("GET", "/large", get_large_body, "", ()),
         Route("GET", "/blocked", wait_for_release, "", ()),
+        *extra_routes,
     ]
     application = create_application(routes, TokenVerifier([TOKEN]), "test", audit)
     files, clients = write_certificates(directory), []

@@ -13,6 +13,7 @@ from aiohttp.test_utils import TestClient, TestServer
 from tenbridge.config import Principal
 from tenbridge.errors import AuthenticationError
 from tenbridge.gateway.routes.search import SearchRoute
+from tenbridge.gateway.search.turns import TurnQueue
 from tenbridge.gateway.writes.bodies import ByteBudget, WriteAdmission
 from tenbridge.web import prefetch
 from tenbridge.web.routes import Route, create_application, read_body
@@ -114,7 +115,7 @@ def test_token_check_ends_at_the_search_deadline(route_index, body, stalled_chec
             await asyncio.sleep(1)
         return Principal(name="ana", role="loader")
 
-    engine, auditor = AsyncMock(), Mock(**{"describe_query.return_value": {}})
+    engine, auditor = AsyncMock(turns=TurnQueue()), Mock(**{"describe_query.return_value": {}})
     engine.search.return_value = EmptySearchResponse()
     route = SearchRoute(engine, Mock(), auditor).list_routes()[route_index]
     authenticator = Mock(authenticate=authenticate_token)

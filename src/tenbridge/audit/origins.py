@@ -18,10 +18,10 @@ class SearchAuditor:
     def __init__(self, config: GatewayConfig) -> None:
         self._key = hashlib.sha256((config.pseudonym_key or secrets.token_hex()).encode()).digest()
         self._record_query_text = config.record_query_text
-        self._get_pseudonym = lru_cache(MAX_CACHED_PSEUDONYMS)(self._compute_pseudonym)
+        self.get_pseudonym = lru_cache(MAX_CACHED_PSEUDONYMS)(self._compute_pseudonym)
 
     def create_origin(self, request_id: str, user: str, purpose: str | None) -> QueryOrigin:
-        return QueryOrigin(bytes.fromhex(request_id), self._get_pseudonym(user), purpose)
+        return QueryOrigin(bytes.fromhex(request_id), self.get_pseudonym(user), purpose)
 
     def describe_query(self, origin: QueryOrigin, query: str) -> dict[str, object]:
         digest = hashlib.blake2b(

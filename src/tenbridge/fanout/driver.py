@@ -36,6 +36,8 @@ class FanoutDriver(Fanout[UnitT], Generic[UnitT, ReplyT]):
     ) -> None:
         super().__init__(subrequests, relative_cost)
         self.deadline = deadline
+        # The longest time by which the event loop has delayed a timer of this fan-out.
+        self.timer_lag_s = 0.0
         self._network = network
         self._timer: asyncio.TimerHandle | None = None
 
@@ -46,6 +48,9 @@ class FanoutDriver(Fanout[UnitT], Generic[UnitT, ReplyT]):
     def is_complete(self, now: float) -> bool:
         """Return whether the result is decided, although subrequests are pending."""
         raise NotImplementedError
+
+    def is_out_of_time(self, now: float) -> bool:
+        return now >= self.deadline
 
     def report_result(self) -> None:
         raise NotImplementedError
@@ -99,11 +104,12 @@ class FanoutDriver(Fanout[UnitT], Generic[UnitT, ReplyT]):
     def _handle_timer(self, due_time: float) -> None:
         now = read_clock()
         if now - due_time > _LATE_TIMER_S:
+            self.timer_lag_s = max(self.timer_lag_s, now - due_time)
             # After a pause of this process, timers run before the sockets with the replies are read.
             self._timer = asyncio.get_running_loop().call_later(
                 TIMER_RESOLUTION_S, self._handle_timer, math.inf
             )
-        elif now >= self.deadline or self.is_complete(now):
+        elif self.is_complete(now) or self.is_out_of_time(now):
             self.finish_fanout()
         else:
             self.send_hedges(now)

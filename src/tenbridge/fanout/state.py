@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterable
 from typing import Generic, TypeVar
 
 from tenbridge.errors import TenbridgeError
-from tenbridge.fanout.routing import Route, Target
+from tenbridge.fanout.routing import HEDGE_FACTOR, Route, Target
 from tenbridge.protocol.search import Failure
 
 UnitT = TypeVar("UnitT")
@@ -200,6 +200,7 @@ class Fanout(Generic[UnitT]):
             if (
                 has_target
                 and subrequest.hedge_count < policy.max_hedges
+                and self._is_later_than_other_targets(subrequest, now)
                 and route.spend_hedge_token(is_stalled)
             ):
                 subrequest.hedge_count += 1
@@ -218,6 +219,16 @@ class Fanout(Generic[UnitT]):
         for subrequest in list(self.pending):
             subrequest.failure = combine_failures("timeout", subrequest.failure)
             self._end_subrequest(subrequest, now)
+
+    def _is_later_than_other_targets(self, subrequest: Subrequest[UnitT], now: float) -> bool:
+        """If all other targets have recently been as slow, they are overloaded, and a hedge adds to that."""
+        other_times_s = [
+            target.service_time_s
+            for target in subrequest.route.targets
+            if target not in subrequest.tried_targets and target.link.is_connected
+        ]
+        elapsed_s = self._measure_service_time(subrequest.open_attempts[0], now)
+        return elapsed_s >= HEDGE_FACTOR * min(other_times_s, default=0.0)
 
     def _measure_service_time(self, attempt: Attempt[UnitT], now: float) -> float:
         return max(now - attempt.send_time - attempt.target.link.round_trip_s, 0.0) / self._relative_cost

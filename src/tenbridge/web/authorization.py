@@ -34,7 +34,9 @@ async def start_authorization(
     decode_timeout: Callable[[bytes], float] | None,
     prefetch_body: Callable[[], Awaitable[bytes]],
 ) -> Principal:
-    request[_AUTHORIZATION_KEY] = _Authorization(authorize, decode_timeout, prefetch_body, read_clock())
+    # `HttpProtocol` knows when the request was read, which a busy event loop did long before this call.
+    arrival_time = getattr(request.protocol, "arrival_time", None) or read_clock()
+    request[_AUTHORIZATION_KEY] = _Authorization(authorize, decode_timeout, prefetch_body, arrival_time)
     return await _check_token(request, None)
 
 

@@ -1,6 +1,7 @@
 """aiohttp's request parser, with a limit on the total size of a request's URL and headers."""
 
 import asyncio
+from collections.abc import Callable
 from typing import Any
 
 from aiohttp import StreamReader, web
@@ -22,9 +23,14 @@ class HeaderLimitError(HttpProcessingError):
 
 
 class RequestParser(HttpRequestParser):
-    """`body` belongs to the latest request. `header_bytes` counts the input that has produced nothing yet."""
+    """`body` belongs to the latest request. `header_bytes` counts the input that has produced nothing yet.
 
-    def __init__(self, protocol: web.RequestHandler) -> None:
+    `intercept_request` sees the last request of each input, and returns True if it has answered that itself.
+    """
+
+    def __init__(
+        self, protocol: web.RequestHandler, intercept_request: Callable[[RawRequestMessage, int], bool]
+    ) -> None:
         super().__init__(
             protocol,
             asyncio.get_running_loop(),
@@ -38,6 +44,7 @@ class RequestParser(HttpRequestParser):
         self.body: StreamReader = EMPTY_PAYLOAD
         self.header_bytes = 0
         self._has_failed = False
+        self._intercept_request = intercept_request
 
     def feed_data(self, data: bytes, *_: Any, **__: Any) -> Any:
         if self._has_failed:
@@ -61,6 +68,9 @@ class RequestParser(HttpRequestParser):
             # aiohttp queues the error behind the current request, whose handler still awaits its body.
             self.fail_body(InvalidRequestError("request body does not match its Transfer-Encoding"))
             raise
+        if messages and self._intercept_request(messages[-1][0], len(messages)):
+            self.message_consumed()
+            return (), False, b""
         return result
 
     def fail_body(self, error: Exception) -> None:

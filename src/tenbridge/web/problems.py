@@ -38,20 +38,29 @@ class MethodNotAllowedError(InvalidRequestError):
     http_status = 405
 
 
-def create_problem_response(error: TenbridgeError) -> web.Response:
-    """The fields of `error` become members of the problem; `retry_after_s` also sets Retry-After."""
+def encode_problem(error: TenbridgeError) -> bytes:
+    """The fields of `error` become members of the problem."""
     status = HTTPStatus(error.http_status)
     problem = Problem("about:blank", status.phrase, status.value, error.code, error.detail)
-    response = web.Response(
-        body=msgspec.json.encode(error.fields | msgspec.structs.asdict(problem)),
-        status=status.value,
+    return msgspec.json.encode(error.fields | msgspec.structs.asdict(problem))
+
+
+def get_problem_headers(error: TenbridgeError) -> dict[str, str]:
+    headers = {}
+    if error.retryable:
+        headers["Retry-After"] = str(error.fields.get("retry_after_s", DEFAULT_RETRY_AFTER_S))
+    if isinstance(error, AuthenticationError):
+        headers["WWW-Authenticate"] = "Bearer"
+    return headers
+
+
+def create_problem_response(error: TenbridgeError) -> web.Response:
+    return web.Response(
+        body=encode_problem(error),
+        status=error.http_status,
+        headers=get_problem_headers(error),
         content_type=PROBLEM_MEDIA_TYPE,
     )
-    if error.retryable:
-        response.headers["Retry-After"] = str(error.fields.get("retry_after_s", DEFAULT_RETRY_AFTER_S))
-    if isinstance(error, AuthenticationError):
-        response.headers["WWW-Authenticate"] = "Bearer"
-    return response
 
 
 @web.middleware

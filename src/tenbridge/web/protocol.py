@@ -8,13 +8,15 @@ from collections.abc import Awaitable, Callable
 from typing import cast
 
 from aiohttp import BytesIOPayload, web
-from aiohttp.http import HttpProcessingError
+from aiohttp.http import HttpProcessingError, RawRequestMessage
 from aiohttp.http_exceptions import LineTooLong
 
+from tenbridge.clock import read_clock
 from tenbridge.errors import InvalidRequestError, LimitExceededError, RequestTooLargeError
 from tenbridge.limits import TRANSFER_CHUNK_BYTES
 from tenbridge.web.parser import MAX_HEADER_BYTES, MAX_LINE_BYTES, HeaderLimitError, RequestParser
 from tenbridge.web.problems import create_problem_response
+from tenbridge.web.screening import MAX_SCREENED_BODY_BYTES, RequestScreen
 
 # This also applies before the first request, since connection pools connect in advance.
 KEEPALIVE_TIMEOUT_S = 300.0
@@ -47,9 +49,14 @@ class HeadersTooLargeError(RequestTooLargeError):
 
 
 class HttpProtocol(web.RequestHandler):
-    """`stall_s` is the time since the client's last progress. It is sampled, so a request sets no timer."""
+    """`stall_s` is the time since the client's last progress. It is sampled, so a request sets no timer.
 
-    def __init__(self, server: web.Server, on_close: Callable[["HttpProtocol"], None]) -> None:
+    `arrival_time` is the time at which the headers of the latest request were read.
+    """
+
+    def __init__(
+        self, server: web.Server, on_close: Callable[["HttpProtocol"], None], screen: RequestScreen | None
+    ) -> None:
         super().__init__(
             server,
             loop=asyncio.get_running_loop(),
@@ -57,11 +64,15 @@ class HttpProtocol(web.RequestHandler):
             # Paths hold document ids.
             access_log=None,  # type: ignore[arg-type]
         )
-        self._parser = self._request_parser = RequestParser(self)
+        self._parser = self._request_parser = RequestParser(self, self._intercept_request)
         self._max_msg_queue_size = MAX_PIPELINED_REQUESTS
         self._msg_queue_resume_size = MAX_PIPELINED_REQUESTS - 1
         self.stall_s = 0.0
+        self.arrival_time = 0.0
         self.is_draining = False
+        self._screen = screen
+        # The response of a screened request, while it waits for its audit record.
+        self._refusal = b""
         self._on_close = on_close
         self._handshake: asyncio.Task[object] | None = None
         # aiohttp resets `transport` when it starts to close it.
@@ -72,11 +83,11 @@ class HttpProtocol(web.RequestHandler):
 
     @property
     def is_handling_request(self) -> bool:
-        return self._request_in_progress
+        return self._request_in_progress or bool(self._refusal)
 
     @property
     def is_waiting_for_client(self) -> bool:
-        return not self._request_in_progress or self.writing_paused or self._is_waiting_for_body
+        return not self.is_handling_request or self.writing_paused or self._is_waiting_for_body
 
     @property
     def buffered_bytes(self) -> int:
@@ -162,10 +173,35 @@ class HttpProtocol(web.RequestHandler):
         """A parser error quotes the request, which may hold a token, so it is neither logged nor echoed."""
         if not isinstance(exc, HttpProcessingError):
             return super().handle_error(request, status, exc, message)
+        self._send_refusal()
         # The traceback forms a reference cycle with the parser's buffers.
         response = create_problem_response(_translate_parser_error(exc.with_traceback(None)))
         response.force_close()
         return response
+
+    def _intercept_request(self, message: RawRequestMessage, message_count: int) -> bool:
+        # Responses keep their order, so a client that pipelines gets an earlier refusal now.
+        if is_pipelined := bool(self._refusal):
+            self._send_refusal()
+        self.arrival_time, screen, body = read_clock(), self._screen, self._request_parser.body
+        if screen is None or self.arrival_time > screen.end_time or self.is_draining or self.writing_paused:
+            return False
+        if is_pipelined or message_count > 1 or self._request_in_progress or self._messages:
+            return False
+        if not body.is_eof() or not 0 < body.total_bytes <= MAX_SCREENED_BODY_BYTES:
+            return False
+        address = self.peername[0] if self.peername else None
+        # No public method reads a stream without consuming it.
+        self._refusal = screen.screen_message(message, b"".join(body._buffer), address) or b""
+        if self._refusal:
+            screen.call_after_records(self._send_refusal)
+        return bool(self._refusal)
+
+    def _send_refusal(self) -> None:
+        refusal, self._refusal = self._refusal, b""
+        if refusal and self.transport is not None and not self.transport.is_closing():
+            self._write_count += 1
+            self.transport.write(refusal)
 
     def _finish_handshake(self, handshake: "asyncio.Task[object]") -> None:
         self._handshake = None

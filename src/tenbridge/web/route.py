@@ -7,11 +7,14 @@ from typing import Any
 
 from aiohttp.typedefs import Handler
 
+from tenbridge.config import Principal
 from tenbridge.errors import TenbridgeError
 from tenbridge.web.json import JSON_MEDIA_TYPE
 
 # Matches `{name}` and aiohttp's `{name:pattern}`.
 PATH_PARAMETER = re.compile(r"\{(\w+)[^}]*\}")
+
+Refusal = tuple[TenbridgeError, dict[str, Any]]
 
 
 @dataclass(frozen=True)
@@ -24,6 +27,8 @@ class Route:
     `decode_timeout` returns the timeout in seconds that a body states, or raises InvalidRequestError.
     A read without `decode_timeout` or `is_audit_deferrable` is answered only after its record is durable.
     `count_refusal` receives the errors that precede `handler`: those of the audit log and of authorization.
+    `screen_request` takes a token, a request id and a body. If `handler` would refuse the request because of
+    overload, it returns that error and the fields of the audit record. One route may have it.
     """
 
     method: str
@@ -42,6 +47,7 @@ class Route:
     count_refusal: Callable[[TenbridgeError], None] | None = None
     is_read_only: bool = False
     decode_timeout: Callable[[bytes], float] | None = None
+    screen_request: Callable[[Principal, str, bytes], Refusal | None] | None = None
 
     @property
     def template(self) -> str:

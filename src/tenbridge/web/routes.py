@@ -12,7 +12,7 @@ from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, generate_l
 
 from tenbridge.audit.log import AuditRecorder
 from tenbridge.config import Principal
-from tenbridge.errors import InvalidRequestError, PermissionDeniedError, TenbridgeError
+from tenbridge.errors import InvalidRequestError, OverloadedError, PermissionDeniedError, TenbridgeError
 from tenbridge.security.tokens import Authenticator, MissingRoleError, parse_authorization
 from tenbridge.web.authorization import confirm_authorization, get_earliest_deadline, start_authorization
 from tenbridge.web.bodies import defer_continue, read_body
@@ -22,6 +22,7 @@ from tenbridge.web.prefetch import PrefetchBudget
 from tenbridge.web.problems import problem_middleware
 from tenbridge.web.request_ids import add_request_id_header, get_request_id
 from tenbridge.web.route import Route
+from tenbridge.web.screening import SCREEN_KEY, RequestScreen
 
 __all__ = [
     "Route",
@@ -90,13 +91,20 @@ def create_application(
     head_routes = [replace(route, method="HEAD") for route in all_routes if route.method == "GET"]
     budget = PrefetchBudget()
     for route in all_routes + head_routes:
-        handler = _require_role(route, authenticator, audit, budget) if route.roles else route.handler
+        screen = None
+        if route.screen_request is not None and audit is not None:
+            screen = application[SCREEN_KEY] = RequestScreen(route, audit)
+        handler = _require_role(route, authenticator, audit, budget, screen) if route.roles else route.handler
         application.router.add_route(route.method, route.path, handler, expect_handler=defer_continue)
     return application
 
 
 def _require_role(
-    route: Route, authenticator: Authenticator, audit: AuditRecorder | None, budget: PrefetchBudget
+    route: Route,
+    authenticator: Authenticator,
+    audit: AuditRecorder | None,
+    budget: PrefetchBudget,
+    screen: RequestScreen | None,
 ) -> Handler:
     """A request that the audit log admits leaves one record, also when it fails or its client disconnects."""
     route_name = f"{route.method} {route.template}"
@@ -145,6 +153,8 @@ def _require_role(
                 route.count_refusal(error)
             raise
         finally:
+            if screen is not None and token is not None and is_authorized:
+                screen.record_request(request, token, fields.get("code") == OverloadedError.code)
             if audit is not None and is_admitted:
                 if token is not None:
                     fields.update(_describe_path(request))

@@ -16,6 +16,7 @@ from tenbridge.config import split_address
 from tenbridge.errors import ConfigurationError
 from tenbridge.service import TaskSet
 from tenbridge.web.protocol import HttpProtocol
+from tenbridge.web.screening import SCREEN_KEY
 
 logger = logging.getLogger(__name__)
 
@@ -26,7 +27,7 @@ SHUTDOWN_TIMEOUT_S = 2.0
 CONNECTION_BACKLOG = 2048
 MAX_CONNECTIONS = 4096
 # A busy event loop has few turns. The limit bounds the time that TLS handshakes take from one of them.
-MAX_ACCEPTS_PER_TURN = 16
+MAX_ACCEPTS_PER_TURN = 4
 CHECK_INTERVAL_S = 1.0
 # Spreads the TLS handshakes of the clients that are asked to reconnect.
 RECONNECTIONS_PER_S = 400
@@ -45,6 +46,7 @@ class HttpsServer:
         self._runner = web.AppRunner(
             application, handler_cancellation=True, shutdown_timeout=SHUTDOWN_TIMEOUT_S
         )
+        self._screen = application.get(SCREEN_KEY)
         self._loop = asyncio.get_running_loop()
         self._listeners: list[socket.socket] = []
         # An insertion-ordered set, so that the oldest of equally stalled connections is evicted.
@@ -91,7 +93,9 @@ class HttpsServer:
         if len(self._connections) >= MAX_CONNECTIONS and not self._evict_connection():
             client_socket.close()
             return
-        connection = HttpProtocol(cast(web.Server, self._runner.server), self._remove_connection)
+        connection = HttpProtocol(
+            cast(web.Server, self._runner.server), self._remove_connection, self._screen
+        )
         self._connections[connection] = None
         connection.start_handshake(client_socket, self.context)
 

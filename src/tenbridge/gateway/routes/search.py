@@ -1,17 +1,22 @@
 """`POST /v1/search` and `POST /v1/search/batch`."""
 
 import asyncio
+import math
+from contextlib import suppress
 
 from aiohttp import web
 
 from tenbridge.audit.origins import SearchAuditor
-from tenbridge.errors import LimitExceededError, TenbridgeError
+from tenbridge.config import Principal
+from tenbridge.errors import LimitExceededError, OverloadedError, TenbridgeError
+from tenbridge.executor import MAX_WAIT_FRACTION
 from tenbridge.gateway.parsing import check_query
 from tenbridge.gateway.search.bodies import SearchBodyBudget
 from tenbridge.gateway.search.engine import SearchEngine
 from tenbridge.gateway.search.metrics import SearchMetrics
 from tenbridge.gateway.search.queries import get_timeout
 from tenbridge.gateway.search.responses import ResponseBudget
+from tenbridge.gateway.search.turns import create_wait_error
 from tenbridge.limits import MAX_BATCH_BODY_BYTES, MAX_BATCH_K, MAX_JSON_VALUES
 from tenbridge.protocol.api import (
     BatchSearchRequest,
@@ -24,6 +29,7 @@ from tenbridge.protocol.api import (
 from tenbridge.protocol.audit import QueryOrigin
 from tenbridge.web.authorization import get_arrival_time, set_authorization_deadline
 from tenbridge.web.json import create_json_response, decode_json
+from tenbridge.web.route import Refusal
 from tenbridge.web.routes import Route, annotate_request, get_request_id, get_token, read_body
 
 MAX_SEARCH_BODY_BYTES = 1024 * 1024
@@ -48,6 +54,7 @@ class SearchRoute:
                 SearchRequest,
                 SearchResponse,
                 decode_timeout=_decode_search_timeout,
+                screen_request=self._screen_search,
             ),
             Route(
                 "POST",
@@ -60,6 +67,20 @@ class SearchRoute:
                 decode_timeout=_decode_batch_timeout,
             ),
         ]
+
+    def _screen_search(self, token: Principal, request_id: str, body: bytes) -> Refusal | None:
+        try:
+            search = decode_json(body, SearchRequest, MAX_JSON_VALUES)
+        except TenbridgeError:
+            return None
+        origin = self._auditor.create_origin(request_id, token.name, search.purpose)
+        try:
+            self._engine.check_capacity(search, origin.pseudonym)
+        except OverloadedError as error:
+            self._metrics.overload_errors.inc()
+            return error.with_traceback(None), self._auditor.describe_query(origin, search.query)
+        self._engine.turns.announce_request(origin.pseudonym)
+        return None
 
     async def _search(self, request: web.Request) -> web.Response:
         arrival_time = get_arrival_time(request)
@@ -74,6 +95,7 @@ class SearchRoute:
                 check_query(search.query)
                 origin = self._create_origin(request, search)
                 annotate_request(request, **self._auditor.describe_query(origin, search.query))
+                await self._wait_for_turn(origin.pseudonym, [search])
                 response = await self._create_response(search, origin, arrival_time, ResponseBudget())
         except TenbridgeError as error:
             self._metrics.errors.labels(error.code).inc()
@@ -98,13 +120,19 @@ class SearchRoute:
             raise LimitExceededError(f"the searches' k add up to {total_k}, above the limit of {MAX_BATCH_K}")
         audit_entries: list[dict[str, object]] = [{} for _ in searches]
         annotate_request(request, searches=audit_entries)
-        budget = ResponseBudget()
+        budget, wait_s = ResponseBudget(), math.inf
+        # Each search then gets its own refusal.
+        with suppress(OverloadedError):
+            user = self._auditor.get_pseudonym(get_token(request).name)
+            wait_s = await self._wait_for_turn(user, searches)
 
         async def run_search(search: SearchRequest, audit_entry: dict[str, object]) -> BatchSearchResult:
             try:
                 check_query(search.query)
                 origin = self._create_origin(request, search)
                 audit_entry.update(self._auditor.describe_query(origin, search.query))
+                if wait_s > MAX_WAIT_FRACTION * get_timeout(search):
+                    raise create_wait_error(MAX_WAIT_FRACTION * get_timeout(search))
                 response = await self._create_response(search, origin, arrival_time, budget)
             except TenbridgeError as error:
                 self._metrics.errors.labels(error.code).inc()
@@ -118,6 +146,11 @@ class SearchRoute:
         results = await asyncio.gather(*map(run_search, searches, audit_entries))
         set_authorization_deadline(request, arrival_time + max(map(get_timeout, searches), default=0))
         return create_json_response(BatchSearchResponse(results))
+
+    async def _wait_for_turn(self, user: bytes, searches: list[SearchRequest]) -> float:
+        turns, timeout_s = self._engine.turns, MAX_WAIT_FRACTION * max(map(get_timeout, searches), default=0)
+        turns.check_capacity(user, timeout_s)
+        return await turns.wait_for_turn(user, len(searches), timeout_s)
 
     def _create_origin(self, request: web.Request, search: SearchRequest) -> QueryOrigin:
         return self._auditor.create_origin(get_request_id(request), get_token(request).name, search.purpose)

@@ -42,6 +42,13 @@ class AdmissionController:
 
     def admit_query(self, now: float, user: bytes = b"") -> None:
         """Raise OverloadedError, or count a query that `release_query` must end."""
+        self.check_capacity(now, user)
+        self._in_flight_count += 1
+        self._burst_count += 1
+        self._user_counts[user] += 1
+
+    def check_capacity(self, now: float, user: bytes) -> None:
+        """Raise OverloadedError if a query that arrives now is refused."""
         self._arrival_time = now
         if not self._in_flight_count:
             self._busy_start_time = now
@@ -59,9 +66,6 @@ class AdmissionController:
             if is_at_limit:
                 self._refusal_time = now
             raise OverloadedError(f"in_flight_count={self._in_flight_count} searches is the present limit")
-        self._in_flight_count += 1
-        self._burst_count += 1
-        self._user_counts[user] += 1
 
     def release_query(self, admission_time: float, now: float, user: bytes = b"") -> None:
         self._user_counts[user] -= 1

@@ -13,7 +13,7 @@ import msgspec
 from tenbridge.clock import read_clock
 from tenbridge.config import Consortium
 from tenbridge.encoder.folding import get_folding_table
-from tenbridge.errors import DeadlineExceededError, InvalidRequestError, OverloadedError, VersionNotReadyError
+from tenbridge.errors import DeadlineExceededError, InvalidRequestError, VersionNotReadyError
 from tenbridge.executor import MAX_WAIT_FRACTION
 from tenbridge.gateway.search.admission import MIN_LIMIT, MIN_LONG_LIMIT, AdmissionController
 from tenbridge.gateway.search.batching import Batcher, divide_by_length
@@ -42,6 +42,7 @@ from tenbridge.gateway.search.responses import (
 from tenbridge.gateway.search.scatter import Scatter, ScatterContext
 from tenbridge.gateway.search.sites import SiteRoutes
 from tenbridge.gateway.search.tracing import SlowSearchLog
+from tenbridge.gateway.search.turns import SEARCHES_PER_TURN, TurnQueue
 from tenbridge.gateway.search.versions import VersionTracker
 from tenbridge.loop_lag import LoopLagMeter
 from tenbridge.protocol.api import SearchRequest, SearchResponse
@@ -52,6 +53,8 @@ from tenbridge.transport.network import Network
 
 # The share of the default timeout that searches may spend in queues before some are refused.
 TARGET_DELAY_FRACTION = 0.05
+# Below `MAX_WAIT_FRACTION`, so that few searches pass the cheap check and fail the later one.
+EARLY_WAIT_FRACTION = 0.15
 MAX_ADMITTED_QUERIES = 4_096
 MAX_ADMITTED_EXACT_QUERIES = 256
 MAX_SITE_FILTER_ADMISSIONS = 256
@@ -86,7 +89,7 @@ class SearchEngine:
         self._get_site_admission = lru_cache(MAX_SITE_FILTER_ADMISSIONS)(
             lambda cost_class, sites: _create_admission(cost_class)
         )
-        self._turn_lock = asyncio.Lock()
+        self.turns = TurnQueue()
         self.prober = VersionProber(lambda: self._contexts[CostClass.SHORT], versions, tasks)
         self.create_routes(network, consortium)
         tasks.run_periodically(lambda: self.routes.ping_nodes(), 0.1, "ping nodes")
@@ -119,7 +122,9 @@ class SearchEngine:
 
             admission = admit_query(self._admissions[cost_class])
             if is_large_request(request):
-                await self._wait_for_turn(MAX_WAIT_FRACTION * get_timeout(request))
+                await self.turns.wait_for_turn(
+                    user, SEARCHES_PER_TURN, MAX_WAIT_FRACTION * get_timeout(request)
+                )
             query = Query(request, origin, arrival_time)
             if query.scope.sites is not None:
                 admission = admit_query(self._get_site_admission(cost_class, query.scope.sites))
@@ -129,17 +134,10 @@ class SearchEngine:
                 self._metrics.reruns.inc()
             return response
 
-    async def _wait_for_turn(self, timeout_s: float) -> None:
-        """Return to one caller per turn of the event loop, or raise OverloadedError."""
-        try:
-            async with asyncio.timeout(timeout_s):
-                await self._turn_lock.acquire()
-        except TimeoutError:
-            raise OverloadedError(f"other large searches were being parsed for {timeout_s:.3g} s") from None
-        try:
-            await asyncio.sleep(0)
-        finally:
-            self._turn_lock.release()
+    def check_capacity(self, request: SearchRequest, user: bytes) -> None:
+        """Raise OverloadedError for a search that might be refused on its way to admission, or there."""
+        self.turns.check_capacity(user, EARLY_WAIT_FRACTION * get_timeout(request))
+        self._admissions[classify_request(request)].check_capacity(read_clock(), user)
 
     def get_min_coverage(self) -> float:
         return self._min_coverage

@@ -31,8 +31,8 @@ class SearchMetrics:
         )
         self.errors = create_counter("search_errors", "Refused searches", "code")
         # A series that first appears with the value 1 would show no increase.
-        for code in ("insufficient_coverage", "overloaded"):
-            self.errors.labels(code)
+        self.errors.labels("insufficient_coverage")
+        self.overload_errors = self.errors.labels("overloaded")
         self.missing_sites = create_counter(
             "search_missing_sites", "Sites that a search did not cover", "site", "reason"
         )

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 import msgspec
 from msgspec.structs import replace
 
+from tenbridge.clock import read_clock
 from tenbridge.errors import CorruptionError
 from tenbridge.fanout.flat import FlatFanout
 from tenbridge.fanout.routing import Target
@@ -36,6 +37,8 @@ UNRESPONSIVE_TIMEOUT_FRACTION = 0.1
 # That applies only once some search has waited for the site for this share of the batch's timeout.
 # It is below the share after which a site's router reports a silent shard.
 OVERDUE_TIMEOUT_FRACTION = 0.75
+# The turns of the event loop from a batch's deadline to its responses.
+RESPONSE_TURN_COUNT = 4
 
 _encode = msgspec.msgpack.Encoder().encode
 
@@ -185,6 +188,25 @@ class Scatter(FlatFanout[SiteReply]):
         if self._searched_sites is not None and self._has_all_needed_replies(self._searched_sites):
             return True
         return now >= self._unresponsive_deadline and self._skip_unresponsive_sites(now)
+
+    def is_out_of_time(self, now: float) -> bool:
+        """A lagging event loop gives up earlier on the other sites that the batch can do without."""
+        if now >= self.deadline or now < self._compute_early_deadline() or self._result.done():
+            return now >= self.deadline
+        self.track_all_sites()
+        own_site = self._network.identity.site
+        return all(each.unit != own_site for each in self.pending) and not self._depends_on_pending()
+
+    def list_due_times(self) -> list[float]:
+        due_times = super().list_due_times()
+        if self.timer_lag_s and (early_deadline := self._compute_early_deadline()) > read_clock():
+            due_times.append(early_deadline)
+        return due_times
+
+    def _compute_early_deadline(self) -> float:
+        return max(
+            self.deadline - RESPONSE_TURN_COUNT * self.timer_lag_s, self.start_time + self._overdue_wait_s
+        )
 
     def report_result(self) -> None:
         if not self._result.done():

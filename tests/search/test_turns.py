@@ -1,0 +1,100 @@
+"""A gateway starts few searches per turn of its event loop, and ends them in time when that loop lags."""
+
+import asyncio
+from itertools import groupby
+
+import pytest
+
+from tenbridge.errors import OverloadedError
+from tenbridge.gateway.search import scatter
+from tenbridge.gateway.search.turns import SEARCHES_PER_TURN, TurnQueue
+from tests.search.test_engine import Gateway
+from tests.support.async_waiting import wait_until
+
+
+async def list_start_turns(requests):
+    """Return the user and the turn of each (user, cost) pair, in the order of their starts."""
+    turns, starts, turn_index = TurnQueue(), [], 0
+
+    async def start_request(user, cost):
+        await turns.wait_for_turn(user, cost, 60)
+        starts.append((user, turn_index))
+
+    results = asyncio.gather(*(start_request(*request) for request in requests))
+    while not results.done():
+        await asyncio.sleep(0)
+        turn_index += 1
+    return starts
+
+
+@pytest.mark.parametrize(("cost", "expected_count"), [(1, SEARCHES_PER_TURN), (64, 1)])
+def test_burst_starts_in_small_groups(cost, expected_count):
+    starts = asyncio.run(list_start_turns([(b"user", cost)] * 10 * SEARCHES_PER_TURN))
+    assert {len(list(group)) for _, group in groupby(starts)} == {expected_count}
+
+
+def test_other_user_does_not_wait_for_a_burst():
+    starts = asyncio.run(list_start_turns([(b"flooding", 1)] * 1_000 + [(b"other", 1)]))
+    assert [user for user, _ in starts].index(b"other") == SEARCHES_PER_TURN + 1
+
+
+def test_long_queue_refuses_only_its_user_and_cancelled_requests_leave_it():
+    async def run_scenario():
+        turns = TurnQueue()
+        tasks = [asyncio.create_task(turns.wait_for_turn(b"flooding", 64, 60)) for _ in range(100)]
+        await asyncio.sleep(0)
+        with pytest.raises(OverloadedError):
+            turns.check_capacity(b"flooding", 0.25)
+        turns.check_capacity(b"other", 0.25)
+        with pytest.raises(OverloadedError):
+            await turns.wait_for_turn(b"flooding", 1, 0)
+        for task in tasks:
+            task.cancel()
+        await asyncio.wait(tasks)
+        turns.check_capacity(b"flooding", 0)
+
+    asyncio.run(run_scenario())
+
+
+def test_announced_requests_count_for_two_turns():
+    async def run_scenario():
+        turns = TurnQueue()
+        for _ in range(1_000):
+            turns.announce_request(b"user")
+        for _ in range(2):
+            with pytest.raises(OverloadedError):
+                turns.check_capacity(b"user", 0.25)
+            await asyncio.sleep(0)
+        turns.check_capacity(b"user", 0)
+
+    asyncio.run(run_scenario())
+
+
+@pytest.mark.parametrize(
+    ("silent_site", "min_coverage", "lag_s", "ends_early"),
+    [
+        ("site-03", None, 50, True),
+        ("site-03", None, 0, False),
+        ("site-03", 1.0, 50, False),
+        ("site-00", None, 50, False),
+    ],
+)
+def test_lagging_gateway_gives_up_early_only_on_a_foreign_site_that_it_does_not_need(
+    indexed_shards, monkeypatch, silent_site, min_coverage, lag_s, ends_early
+):
+    scatters, send_requests = [], scatter.Scatter.send_requests
+    monkeypatch.setattr(
+        scatter.Scatter, "send_requests", lambda each: scatters.append(each) or send_requests(each)
+    )
+
+    async def run_search():
+        gateway = Gateway(indexed_shards)
+        gateway.scripted_replies[silent_site] = None
+        search = asyncio.create_task(gateway.search(timeout_ms=300_000, min_coverage=min_coverage))
+        await wait_until(lambda: scatters and len(scatters[0].first_calls | scatters[0].pending) == 1)
+        scatters[0].timer_lag_s = lag_s
+        assert not scatters[0].is_out_of_time(scatters[0].deadline - 100)
+        assert scatters[0].is_out_of_time(scatters[0].deadline - 60) == ends_early
+        search.cancel()
+
+    asyncio.run(run_search())

@@ -1,0 +1,128 @@
+"""During an overload, searches are refused without their handler, and otherwise as it would refuse them."""
+
+import asyncio
+import gzip
+import re
+from contextlib import asynccontextmanager
+from dataclasses import replace
+from types import SimpleNamespace
+
+import msgspec
+from prometheus_client import CollectorRegistry
+
+from tenbridge.audit.log import AuditRecorder
+from tenbridge.audit.origins import SearchAuditor
+from tenbridge.errors import OverloadedError
+from tenbridge.gateway.routes.search import SearchRoute
+from tenbridge.gateway.search.metrics import SearchMetrics
+from tenbridge.gateway.search.turns import TurnQueue
+from tenbridge.protocol.api import Coverage, SearchResponse
+from tenbridge.protocol.audit import Event
+from tests.support.async_waiting import wait_until
+from tests.web.support import format_request, run_on_uvloop, start_server
+
+PATH = "/v1/search"
+BODY = b'{"query": "cash", "purpose": "case 7"}'
+
+
+class MemoryAudit(AuditRecorder):
+    def __init__(self):
+        super().__init__("gateway")
+        self.events, self.disk_available = [], asyncio.Event()
+        self.disk_available.set()
+
+    def append_records(self, content):
+        self.events.append(msgspec.msgpack.decode(content, type=Event))
+
+    async def flush(self):
+        await self.disk_available.wait()
+
+    async def wait_for_records(self, deadline=None):
+        await self.flush()
+
+
+class FakeEngine:
+    def __init__(self):
+        self.turns, self.is_overloaded, self.search_count = TurnQueue(), True, 0
+
+    def check_capacity(self, request, user):
+        if self.is_overloaded:
+            raise OverloadedError("busy")
+
+    async def search(self, request, *_):
+        self.search_count += 1
+        self.check_capacity(request, b"")
+        return SearchResponse(1, [], Coverage(1, 1, 1), [], 1.0)
+
+
+@asynccontextmanager
+async def start_overloaded_server(directory):
+    """Yield the state after one refusal by the handler."""
+    engine, audit, registry = FakeEngine(), MemoryAudit(), CollectorRegistry()
+    auditor = SearchAuditor(SimpleNamespace(pseudonym_key="key", record_query_text=False))
+    route = SearchRoute(engine, SearchMetrics(registry), auditor).list_routes()[0]
+    async with start_server(directory, audit, [replace(route, roles=["loader"], is_read_only=True)]) as state:
+        state.engine, state.audit, state.registry, state.client = (
+            engine,
+            audit,
+            registry,
+            await state.open_client(),
+        )
+        state.first_response = await state.client.send_request("POST", PATH, BODY)
+        yield state
+
+
+def read_headers(response):
+    return dict(re.findall(r"\n([\w-]+): (.*)\r", response.headers))
+
+
+@run_on_uvloop
+async def test_screened_refusal_equals_that_of_the_handler(tmp_path):
+    async with start_overloaded_server(tmp_path) as state:
+        responses = [await state.client.send_request("POST", PATH, BODY) for _ in range(100)]
+        assert state.engine.search_count == 1
+        expected_headers, events = read_headers(state.first_response), state.audit.events
+        for response, event in zip(responses, events[1:], strict=True):
+            headers = read_headers(response)
+            assert (response.status, response.problem) == (429, state.first_response.problem)
+            assert all(headers[name] == expected_headers[name] for name in ("Retry-After", "Content-Type"))
+            assert headers["X-Request-Id"] == event.request_id
+            assert (event.user, event.role, event.fields) == (
+                events[0].user,
+                events[0].role,
+                events[0].fields,
+            )
+        assert state.registry.get_sample_value("tenbridge_search_errors_total", {"code": "overloaded"}) == 101
+        state.engine.is_overloaded = False
+        assert (await state.client.send_request("POST", PATH, BODY)).status == 200
+
+
+@run_on_uvloop
+async def test_request_that_cannot_be_screened_gets_the_response_of_the_handler(tmp_path):
+    async with start_overloaded_server(tmp_path) as state:
+        client = state.client
+        assert (await client.send_request("POST", PATH, BODY, Authorization="Bearer other")).status == 401
+        assert (await client.send_request("POST", PATH, b'{"query": 1}')).status == 400
+        assert (await client.send_request("POST", "/echo", BODY)).body == BODY
+        await client.send_request("POST", PATH, gzip.compress(BODY), Content_Encoding="gzip")
+        state.audit.write_failure = "disk full"
+        assert (await client.send_request("POST", PATH, BODY)).status == 503
+        state.audit.write_failure = None
+        await client.send_request("POST", PATH, BODY, Connection="close")
+        assert (state.engine.search_count, await client.read_until_closed()) == (3, b"")
+
+
+@run_on_uvloop
+async def test_refusal_waits_for_its_record_and_precedes_the_next_response(tmp_path):
+    async with start_overloaded_server(tmp_path) as state:
+        client, audit = state.client, state.audit
+        audit.disk_available.clear()
+        client.writer.write(format_request("POST", PATH, BODY))
+        await wait_until(lambda: len(audit.events) == 2)
+        first_response = asyncio.create_task(client.read_response())
+        assert not (await asyncio.wait([first_response], timeout=0.05))[0]
+        client.writer.write(format_request("GET", "/livez") + format_request("POST", PATH, BODY))
+        assert [(await first_response).status, (await client.read_response()).status] == [429, 200]
+        audit.disk_available.set()
+        assert (await client.read_response()).status == 429
+        assert (await client.send_request("GET", "/livez")).status == 200
