@@ -10,7 +10,7 @@ import math
 import threading
 from collections.abc import Callable, Generator
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, Generic, TypeVar
 
 from tenbridge.clock import read_clock
@@ -19,26 +19,31 @@ from tenbridge.errors import DeadlineExceededError, OverloadedError
 ResultT = TypeVar("ResultT")
 
 MAX_QUEUED_JOBS_PER_SITE = 1_024
-# A job that has not started after this share of its timeout is refused, so that a replica can still answer.
+# A job may always wait for this share of its timeout. A refusal then leaves a replica the time to answer.
 MAX_WAIT_FRACTION = 0.25
 TIME_SLICE_S = 0.002
-# A queue's jobs run in order of arrival, except that one yields to those that have run for much less time.
-SERVICE_LEVEL_FACTOR = 4
-# A job that reaches this level is refused if it would delay earlier jobs that were overdue when it
-# was submitted. Otherwise all of them share the threads until all miss their deadlines.
-SHEDDING_LEVEL = 2
+# A job's time is uncertain by this factor. Its turn may last that long, and a late start needs that reserve.
+COST_MARGIN = 4
+# Bounds what a job with a long timeout takes from the others at once.
+MAX_TURN_S = 0.25
+# Estimates refuse a job only once jobs have been waiting without a break for this share of its allowed wait.
+BACKLOG_FRACTION = 0.25
+MAX_REMEMBERED_USERS = 1_024
+_SMOOTHING = 0.2
 
 
 class Job(Generic[ResultT]):
     """`steps` yields wherever the work may be suspended or stopped, and returns the result.
 
     Unless the job is cancelled, `callback` gets the result or the exception in the event loop, with the time
-    that the job waited for a thread, before and between its time slices.
+    that the job waited for a thread, before and between its time slices. Without `expected_s`, the job is
+    expected to take as long as the recent ones of its user.
     """
 
     __slots__ = (
         "callback",
         "deadline",
+        "expected_s",
         "max_wait_s",
         "queue_delay_s",
         "service_s",
@@ -56,6 +61,7 @@ class Job(Generic[ResultT]):
         callback: Callable[[ResultT | Exception, float], None],
         max_wait_fraction: float = MAX_WAIT_FRACTION,
         user: bytes = b"",
+        expected_s: float = 0.0,
     ) -> None:
         self.steps = steps
         self.site = site
@@ -64,6 +70,7 @@ class Job(Generic[ResultT]):
         self.callback: Callable[[ResultT | Exception, float], None] | None = callback
         self.submit_time = read_clock()
         self.max_wait_s = max_wait_fraction * (deadline - self.submit_time)
+        self.expected_s = expected_s
         self.service_s = self.queue_delay_s = 0.0
 
     def measure_wait(self, now: float) -> float:
@@ -72,18 +79,20 @@ class Job(Generic[ResultT]):
     def cancel(self) -> None:
         self.callback = None
 
-    def run_time_slice(self) -> None:
+    def run_time_slice(self, max_delay_s: float) -> None:
         """Raises StopIteration with the result."""
         start_time = now = read_clock()
         self.queue_delay_s = self.measure_wait(now)
-        if not self.service_s and self.queue_delay_s > self.max_wait_s:
+        if self.queue_delay_s > max_delay_s:
             raise OverloadedError(f"the scan waited for queue_delay_s={self.queue_delay_s:.3g}")
         while self.callback is not None and now - start_time < TIME_SLICE_S:
             if now > self.deadline:
                 raise DeadlineExceededError("the scan did not finish before its deadline")
-            next(self.steps)
-            now = read_clock()
-        self.service_s += now - start_time
+            try:
+                next(self.steps)
+            finally:
+                step_start_time, now = now, read_clock()
+                self.service_s += now - step_start_time
 
     def deliver_result(self, result: ResultT | Exception) -> None:
         callback, self.callback = self.callback, None
@@ -91,60 +100,148 @@ class Job(Generic[ResultT]):
             callback(result, self.queue_delay_s)
 
 
-# A heap of (service level, sequence number, job).
-_Queue = list[tuple[int, int, Job[Any]]]
-_SHARED_QUEUE_KEY = b""
+@dataclass(slots=True, eq=False)
+class _Flow:
+    """The jobs of one user. `queue` is a heap of those without a turn: (turn count, sequence number, job).
 
+    `virtual_time` advances with the flow's service. `job_s` is its recent time per job.
+    """
 
-@dataclass(slots=True)
-class _UserLoad:
-    """`peak_count` is the highest `job_count` since the user last had no queued or running job."""
-
+    site: "_Site"
+    job_s: float
+    virtual_time: float = 0.0
     job_count: int = 0
-    peak_count: int = 0
+    queue: list[tuple[int, int, Job[Any]]] = field(default_factory=list)
+
+    def estimate_turn(self) -> float:
+        """A job that has exceeded its estimate is expected to run as long again."""
+        job = self.queue[0][2]
+        return min(max(job.expected_s or self.job_s, job.service_s), MAX_TURN_S)
+
+
+@dataclass(slots=True, eq=False)
+class _Site:
+    flow_count: int = 0
+    queued_count: int = 0
+
+
+@dataclass(slots=True, eq=False)
+class _Turn:
+    """A job's right to run until it ends or has had `COST_MARGIN` times `expected_s`.
+
+    Its flow's virtual time advances by `weight` per second of service, from `virtual_start_time`.
+    """
+
+    flow: _Flow
+    job: Job[Any]
+    count: int
+    sequence_number: int
+    expected_s: float
+    weight: int
+    virtual_start_time: float
+    earlier_service_s: float
 
 
 class ScanExecutor:
-    """Sites take turns, one time slice each, and so do the queues of a site. Threads start on demand.
+    """Weighted fair queueing: sites get equal shares, and so do a site's users. Threads start on demand.
 
-    A user's first job enters the site's shared queue, and further ones a queue of that user. With a queue
-    for every user, an overload by many users would share the threads until all jobs miss their deadlines.
+    The turn with the earliest virtual finish time gets the next time slice. So a cheaper job overtakes a
+    running one, but equal jobs run in sequence: if they shared the threads, all would miss their deadlines.
+
+    With `allows_late_start`, a job may wait beyond its `max_wait_s` while it has ample time to finish.
     """
 
-    def __init__(self, thread_count: int) -> None:
+    def __init__(self, thread_count: int, allows_late_start: bool = True) -> None:
         self.thread_count = self._unstarted_count = thread_count
+        self._allows_late_start = allows_late_start
         self._loop = asyncio.get_running_loop()
         self._lock = threading.Lock()
-        # The non-empty queues by site and user, both in the order of their turns.
-        self._queues: dict[str, dict[bytes, _Queue]] = {}
-        self._user_loads: dict[tuple[str, bytes], _UserLoad] = {}
+        self._sites: dict[str, _Site] = {}
+        # By site and user, the least recently used first.
+        self._flows: dict[tuple[str, bytes], _Flow] = {}
+        self._queued_flows: dict[_Flow, None] = {}
+        # A heap of the turns between two slices: (virtual finish time, sequence number, turn).
+        self._turns: list[tuple[float, int, _Turn]] = []
+        self._virtual_time = self._typical_job_s = self._backlog_start_time = 0.0
+        self._job_count = 0
         self._sequence_numbers = itertools.count()
         # Each idle thread waits for its own lock. The last one to become idle has the warmest caches.
         self._idle_locks: list[threading.Lock] = []
 
+    @property
+    def idle_thread_count(self) -> int:
+        return max(self.thread_count - self._job_count, 0)
+
     def measure_longest_wait(self, site: str, now: float) -> float:
         with self._lock:
-            queues = self._queues.get(site, {}).values()
+            queues = [flow.queue for flow in self._queued_flows if flow.site is self._sites.get(site)]
             return max([job.measure_wait(now) for queue in queues for _, _, job in queue], default=0.0)
 
     def submit_job(self, job: Job[Any]) -> None:
         with self._lock:
-            queues = self._queues.setdefault(job.site, {})
-            if (job_count := _count_jobs(queues)) >= MAX_QUEUED_JOBS_PER_SITE:
-                error = OverloadedError(f"site={job.site} has {job_count} queued scans")
-                self._loop.call_soon(job.deliver_result, error)
+            flow = self._get_flow(job)
+            if self._queued_flows and (refusal := self._find_refusal(flow, job)):
+                self._loop.call_soon(job.deliver_result, OverloadedError(refusal))
                 return
-            load = self._user_loads.setdefault((job.site, job.user), _UserLoad())
-            load.job_count += 1
-            load.peak_count = max(load.peak_count, load.job_count)
-            queue = queues.setdefault(job.user if load.job_count > 1 else _SHARED_QUEUE_KEY, [])
-            heapq.heappush(queue, (0, next(self._sequence_numbers), job))
+            if not self._queued_flows:
+                self._backlog_start_time = job.submit_time
+            if not flow.job_count:
+                flow.site.flow_count += 1
+            flow.job_count += 1
+            self._job_count += 1
+            self._queue_job(flow, (0, next(self._sequence_numbers), job))
             idle_lock = self._idle_locks.pop() if self._idle_locks else None
         if idle_lock is not None:
             idle_lock.release()
         elif self._unstarted_count:
             self._unstarted_count -= 1
             threading.Thread(target=self._run_jobs, name="scan", daemon=True).start()
+
+    def _get_flow(self, job: Job[Any]) -> _Flow:
+        flows, key = self._flows, (job.site, job.user)
+        if (flow := flows.pop(key, None)) is None:
+            flow = _Flow(self._sites.setdefault(job.site, _Site()), self._typical_job_s)
+            if len(flows) >= MAX_REMEMBERED_USERS:
+                self._forget_idle_flows()
+        flows[key] = flow
+        return flow
+
+    def _forget_idle_flows(self) -> None:
+        for key in list(itertools.islice(self._flows, len(self._flows) // 2)):
+            if not self._flows[key].job_count:
+                del self._flows[key]
+
+    def _compute_max_delay(self, flow: _Flow, job: Job[Any]) -> float:
+        """Return the wait beyond which `job` is refused. A started job continues while it can finish."""
+        expected_s, timeout_s = job.expected_s or flow.job_s, job.deadline - job.submit_time
+        if job.service_s:
+            return max(job.max_wait_s, timeout_s - max(expected_s, job.service_s))
+        return max(job.max_wait_s, timeout_s - COST_MARGIN * expected_s if self._allows_late_start else 0.0)
+
+    def _find_refusal(self, flow: _Flow, job: Job[Any]) -> str | None:
+        """Refuse at once what would be refused at its start. Only flows with less work delay a job fully."""
+        if flow.site.queued_count >= MAX_QUEUED_JOBS_PER_SITE:
+            return f"site={job.site} has {flow.site.queued_count} queued scans"
+        if job.submit_time - self._backlog_start_time < BACKLOG_FRACTION * job.max_wait_s:
+            return None
+        expected_s, work_s = job.expected_s or flow.job_s, len(flow.queue) * flow.job_s
+        weight = flow.site.flow_count + (not flow.job_count)
+        finish_time = max(flow.virtual_time, self._virtual_time) + weight * (work_s + expected_s)
+        for other in self._queued_flows:
+            if other is not flow and other.job_s:
+                earlier_count = (finish_time - other.virtual_time) // (other.site.flow_count * other.job_s)
+                work_s += other.job_s * max(min(len(other.queue), earlier_count), 0)
+        wait_s = work_s / max(self.thread_count, 1)
+        if wait_s > self._compute_max_delay(flow, job):
+            return f"the scan would wait for queue_delay_s={wait_s:.3g}"
+        return None
+
+    def _queue_job(self, flow: _Flow, entry: tuple[int, int, Job[Any]]) -> None:
+        if not flow.queue:
+            flow.virtual_time = max(flow.virtual_time, self._virtual_time)
+            self._queued_flows[flow] = None
+        heapq.heappush(flow.queue, entry)
+        flow.site.queued_count += 1
 
     def _run_jobs(self) -> None:
         idle_lock = threading.Lock()
@@ -155,76 +252,90 @@ class ScanExecutor:
                     pass
 
     def _run_next_job(self, idle_lock: threading.Lock) -> bool:
-        """Return False, with `idle_lock` registered, if no job is queued."""
+        """Return False, with `idle_lock` registered, if no job is waiting."""
         with self._lock:
-            if not self._queues:
+            if (turn := self._select_turn()) is None:
                 self._idle_locks.append(idle_lock)
                 return False
-            queues = self._queues.pop(next(iter(self._queues)))
-            queue = queues.pop(queue_key := next(iter(queues)))
-            previous_level, sequence_number, job = heapq.heappop(queue)
-            if queue:
-                queues[queue_key] = queue
-            if queues:
-                self._queues[job.site] = queues
+        job, is_complete = turn.job, False
         result: object = None
         try:
-            job.run_time_slice()
+            job.run_time_slice(self._compute_max_delay(turn.flow, job))
             if job.callback is not None:
-                self._requeue_job(job, queue_key, previous_level, sequence_number)
+                self._suspend_job(turn)
                 return True
         except StopIteration as stop:
-            result = stop.value
+            result, is_complete = stop.value, True
         except Exception as error:
-            self._finish_job(job, error)
+            self._finish_job(turn, error, is_complete)
             return True
         except BaseException as error:  # A Rust panic is no `Exception`, and would end this thread.
             failure = RuntimeError(f"the job raised {error!r}")
             failure.__cause__ = error
-            self._finish_job(job, failure)
+            self._finish_job(turn, failure, is_complete)
             return True
-        self._finish_job(job, result)
+        self._finish_job(turn, result, is_complete)
         return True
 
-    def _requeue_job(
-        self, job: Job[Any], queue_key: bytes, previous_level: int, sequence_number: int
-    ) -> None:
-        level = 1 + int(math.log(job.service_s / TIME_SLICE_S, SERVICE_LEVEL_FACTOR))
-        with self._lock:
-            if previous_level < SHEDDING_LEVEL <= level and self._delays_overdue_job(job, queue_key):
-                raise OverloadedError("earlier scans have waited for too long")
-            queue = self._queues.setdefault(job.site, {}).setdefault(queue_key, [])
-            heapq.heappush(queue, (level, sequence_number, job))
-
-    def _finish_job(self, job: Job[Any], result: object) -> None:
-        with self._lock:
-            load = self._user_loads[job.site, job.user]
-            load.job_count -= 1
-            if not load.job_count:
-                del self._user_loads[job.site, job.user]
-        self._loop.call_soon_threadsafe(job.deliver_result, result)
-
-    def _delays_overdue_job(self, job: Job[Any], queue_key: bytes) -> bool:
-        """No site or user with more jobs, and no job with a short timeout, causes the refusal of `job`."""
-        own_queues = self._queues.get(job.site, {})
-        site_job_count, user_job_count = _count_jobs(own_queues) + 1, len(own_queues.get(queue_key, ())) + 1
-        peak_count = self._user_loads[job.site, job.user].peak_count
-        overdue_users = {
-            (other.site, other.user)
-            for queues in self._queues.values()
-            if _count_jobs(queues) <= site_job_count
-            for key, queue in queues.items()
-            if key == _SHARED_QUEUE_KEY or len(queue) <= user_job_count
-            for level, _, other in queue
-            if level >= SHEDDING_LEVEL
-            and other.callback is not None
-            and other.measure_wait(job.submit_time) > max(other.max_wait_s, job.max_wait_s)
-        }
-        # The jobs of a single larger batch may have waited only for each other.
-        return len(overdue_users) > 1 or any(
-            self._user_loads[key].peak_count <= peak_count for key in overdue_users
+    def _select_turn(self) -> _Turn | None:
+        next_flow, next_finish_time = None, self._turns[0][0] if self._turns else math.inf
+        for flow in self._queued_flows:
+            if (
+                finish_time := flow.virtual_time + flow.site.flow_count * flow.estimate_turn()
+            ) < next_finish_time:
+                next_flow, next_finish_time = flow, finish_time
+        if next_flow is None:
+            return heapq.heappop(self._turns)[2] if self._turns else None
+        flow, expected_s, start_time = next_flow, next_flow.estimate_turn(), next_flow.virtual_time
+        count, sequence_number, job = heapq.heappop(flow.queue)
+        flow.virtual_time = next_finish_time
+        flow.site.queued_count -= 1
+        del self._queued_flows[flow]
+        if flow.queue:
+            self._queued_flows[flow] = None
+        return _Turn(
+            flow, job, count, sequence_number, expected_s, flow.site.flow_count, start_time, job.service_s
         )
 
+    def _suspend_job(self, turn: _Turn) -> None:
+        with self._lock:
+            used_s = self._advance_virtual_time(turn)
+            if used_s < min(COST_MARGIN * turn.expected_s, MAX_TURN_S):
+                finish_time = turn.virtual_start_time + turn.weight * turn.expected_s
+                heapq.heappush(self._turns, (finish_time, turn.sequence_number, turn))
+            else:
+                self._end_turn(turn, is_complete=False)
+                self._queue_job(turn.flow, (turn.count + 1, turn.sequence_number, turn.job))
 
-def _count_jobs(queues: dict[bytes, _Queue]) -> int:
-    return sum(map(len, queues.values()))
+    def _finish_job(self, turn: _Turn, result: object, is_complete: bool) -> None:
+        with self._lock:
+            self._advance_virtual_time(turn)
+            self._end_turn(turn, is_complete)
+            self._job_count -= 1
+            turn.flow.job_count -= 1
+            if not turn.flow.job_count:
+                turn.flow.site.flow_count -= 1
+        if turn.job.callback is not None:
+            self._loop.call_soon_threadsafe(turn.job.deliver_result, result)
+
+    def _advance_virtual_time(self, turn: _Turn) -> float:
+        """Return the service that the turn has had."""
+        used_s = turn.job.service_s - turn.earlier_service_s
+        reached_time = turn.virtual_start_time + turn.weight * min(used_s, turn.expected_s)
+        self._virtual_time = max(self._virtual_time, reached_time)
+        return used_s
+
+    def _end_turn(self, turn: _Turn, is_complete: bool) -> None:
+        """The time of an unfinished job is only a lower bound."""
+        flow, service_s = turn.flow, turn.job.service_s
+        flow.virtual_time += turn.weight * (service_s - turn.earlier_service_s - turn.expected_s)
+        sample_s = turn.job.expected_s or service_s
+        if is_complete or sample_s > flow.job_s:
+            flow.job_s = _update_mean(flow.job_s, sample_s)
+        if is_complete or sample_s > self._typical_job_s:
+            self._typical_job_s = _update_mean(self._typical_job_s, sample_s)
+
+
+def _update_mean(mean_s: float, sample_s: float) -> float:
+    """A much longer job raises the mean at once, so that the next such job fits in one turn."""
+    return max(mean_s + _SMOOTHING * (sample_s - mean_s), sample_s / 2)

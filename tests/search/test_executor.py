@@ -37,7 +37,7 @@ def call_function(function):
 def test_short_job_overtakes_long_ones_of_the_same_site():
     async def submit_jobs():
         scan_executor = ScanExecutor(1)
-        long_jobs = [submit_steps(scan_executor, run_forever())[0] for _ in range(20)]
+        long_jobs = [submit_steps(scan_executor, run_forever())[0] for _ in range(5)]
         assert await submit_steps(scan_executor, call_function(lambda: 7))[1] == 7
         for job in long_jobs:
             job.cancel()
@@ -45,7 +45,7 @@ def test_short_job_overtakes_long_ones_of_the_same_site():
     asyncio.run(submit_jobs())
 
 
-def test_sites_take_turns_and_each_has_its_own_queue_limit(monkeypatch):
+def test_each_site_has_its_own_queue_limit(monkeypatch):
     monkeypatch.setattr(executor, "MAX_QUEUED_JOBS_PER_SITE", 3)
 
     async def submit_jobs():
@@ -57,7 +57,7 @@ def test_sites_take_turns_and_each_has_its_own_queue_limit(monkeypatch):
         ]
         release.set()
         results = await asyncio.gather(*futures)
-        assert order == list("ababa") and isinstance(results[3], OverloadedError)
+        assert sorted(order) == list("aaabb") and isinstance(results[3], OverloadedError)
 
     asyncio.run(submit_jobs())
 

@@ -154,10 +154,16 @@ def test_immediate_refusals_by_the_sites_lower_the_limit_of_long_searches(indexe
     asyncio.run(run_scenario())
 
 
-def simulate_scans(monkeypatch, arrival_times, step_count=25, step_s=0.004, users=()):
-    """Return the result and queueing delay of scans with a timeout of 1 s, in simulated time."""
-    now, results, users = 0.0, [], iter(users)
+def simulate_scans(monkeypatch, arrival_times, step_count=25, step_s=0.004, users=(), sites=()):
+    """Return the result and queueing delay of scans with a timeout of 1 s, in simulated time.
+
+    The delay of a refused scan is the time until its refusal.
+    """
+    now, results, users, sites = 0.0, [], iter(users), iter(sites)
     monkeypatch.setattr(executor, "read_clock", lambda: now)
+
+    def record_result(arrival_time, result, delay_s):
+        results.append((result, now - arrival_time if isinstance(result, OverloadedError) else delay_s))
 
     def run_steps(user):
         nonlocal now
@@ -174,10 +180,9 @@ def simulate_scans(monkeypatch, arrival_times, step_count=25, step_s=0.004, user
                 now = max(now, arrival_times[0])
             while arrival_times and arrival_times[0] <= now:
                 arrival_times.pop(0)
-                user = next(users, b"")
-                scan_executor.submit_job(
-                    Job(run_steps(user), "site-00", now + 1, lambda *each: results.append(each), user=user)
-                )
+                user, site = next(users, b""), next(sites, "site-00")
+                job = Job(run_steps(user), site, now + 1, partial(record_result, now), user=user)
+                scan_executor.submit_job(job)
             is_busy = scan_executor._run_next_job(threading.Semaphore())
             await asyncio.sleep(0)
 
@@ -208,13 +213,11 @@ def test_batch_above_the_capacity_does_not_fail_another_user(monkeypatch, arriva
     assert [result for result, _ in results].count(b"other") == 2
 
 
-@pytest.mark.xfail(reason="the batch's first scan precedes it in the shared queue", strict=True)
 def test_batch_leaves_half_of_the_capacity_to_another_user(monkeypatch):
     results = simulate_scans(monkeypatch, [0] * 9, step_count=75, users=[b"batch"] * 8 + [b"other"])
     assert b"other" in [result for result, _ in results]
 
 
-@pytest.mark.xfail(reason="overdue scans of several users refuse it", raises=AssertionError, strict=True)
 def test_scans_of_six_users_do_not_fail_the_scan_of_a_seventh(monkeypatch):
     users = [b"%d" % (index % 6) for index in range(12)] + [b"other"]
     results = simulate_scans(monkeypatch, [0] * 12 + [0.4], users=users)
@@ -225,13 +228,30 @@ def test_scans_of_six_users_do_not_fail_the_scan_of_a_seventh(monkeypatch):
 def test_overload_by_several_users_leaves_most_of_the_capacity(monkeypatch, user_count):
     users = [b"%d" % (index % user_count) for index in range(300)]
     results = simulate_scans(monkeypatch, [index / 30 for index in range(300)], users=users)
-    assert sum(isinstance(result, bytes) for result, _ in results) >= 60
+    assert sum(isinstance(result, bytes) for result, _ in results) >= 90
 
 
-@pytest.mark.xfail(reason="the scans that are refused take about half of the thread's time", strict=True)
 def test_node_finishes_most_of_its_capacity_at_six_times_that_load(monkeypatch):
     results = [result for result, _ in simulate_scans(monkeypatch, [index / 60 for index in range(600)])]
     assert results.count(None) >= 80
+
+
+@pytest.mark.parametrize(("user_count", "site_count"), [(1, 1), (20, 10), (500, 40)])
+def test_most_of_a_fivefold_overload_is_refused_at_once(monkeypatch, user_count, site_count):
+    users = [b"%d" % (index % user_count) for index in range(500)]
+    sites = [f"site-{int(user) % site_count}" for user in users]
+    results = simulate_scans(monkeypatch, [index / 50 for index in range(500)], users=users, sites=sites)
+    refusal_delays_s = [delay_s for result, delay_s in results if isinstance(result, OverloadedError)]
+    assert sum(isinstance(result, bytes) for result, _ in results) >= 90
+    assert sum(delay_s < 0.01 for delay_s in refusal_delays_s) >= 0.75 * len(refusal_delays_s)
+
+
+def test_sites_get_equal_shares_whatever_their_number_of_users(monkeypatch):
+    users = [b"%d" % index if index % 4 else b"single" for index in range(400)]
+    sites = ["site-01" if user == b"single" else "site-00" for user in users]
+    results = simulate_scans(monkeypatch, [index / 40 for index in range(400)], users=users, sites=sites)
+    answered_users = [result for result, _ in results if isinstance(result, bytes)]
+    assert 0.4 <= answered_users.count(b"single") / len(answered_users) <= 0.6
 
 
 class StalledEncoder:

@@ -26,8 +26,8 @@ class QueryEncoding:
     """Long queries are encoded one at a time, so that they cannot occupy all threads of a transformer."""
 
     def __init__(self) -> None:
-        self._executor = ScanExecutor(CONCURRENT_CALL_COUNT)
-        self._long_query_executor = ScanExecutor(1)
+        self._executor = ScanExecutor(CONCURRENT_CALL_COUNT, allows_late_start=False)
+        self._long_query_executor = ScanExecutor(1, allows_late_start=False)
 
     async def encode_batch(
         self, encoder: Encoder, texts: list[str], is_hybrid: bool, user: str, deadline: float

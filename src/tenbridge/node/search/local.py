@@ -46,7 +46,7 @@ MAX_DEFERRING_SCAN_S = 0.25
 # A scan that holds the event loop for this long is abandoned, and repeated in a thread.
 MAX_LOOP_HOLD_S = 0.002
 # The new rows that the event loop indexes for a search: those of a few single puts.
-MAX_LOOP_INDEXED_BYTES = 4 * 1024
+MAX_LOOP_INDEXED_BYTES = 8 * 1024
 
 
 class LocalSearcher:
@@ -59,7 +59,10 @@ class LocalSearcher:
         self._verification: asyncio.Task[None] | None = None
         core_count = min(len(os.sched_getaffinity(0)), MAX_SCAN_THREADS)
         self.executors = [
-            ScanExecutor(core_count if cost_class is CostClass.SHORT else max(core_count // 2, 1))
+            # A short search that waits delays every bank's answer, and a replica may be idle.
+            ScanExecutor(core_count, allows_late_start=False)
+            if cost_class is CostClass.SHORT
+            else ScanExecutor(max(core_count // 2, 1))
             for cost_class in CostClass
         ]
         self._reading_executors = [
@@ -191,7 +194,10 @@ class _LocalSearch:
         for index, part in enumerate(_divide_batch(batch, scan, costs, executor.thread_count)):
             steps = _scan_shards(part, scan, costs, read_clock())
             callback = partial(self._collect_part, plan, index)
-            job = Job(steps, request.calling_site, self._deadline, callback, user=batch.user)
+            expected_s = costs.estimate_seconds(part) if _is_single_step(part) else 0.0
+            job = Job(
+                steps, request.calling_site, self._deadline, callback, user=batch.user, expected_s=expected_s
+            )
             self._operations.append(job)
             executor.submit_job(job)
 
