@@ -135,6 +135,8 @@ def measure_builds(options: argparse.Namespace) -> None:
         builds, exact_scores = [], []
         for specification in options.builds:
             build = stack.enter_context(closing(Build(specification, options.directory, options.processes)))
+            if options.all_terms:
+                build.call_method("set_omission", False)
             if options.weight is not None:
                 build.call_method("set_weight", options.weight)
             build.call_method("time_searches", generate_mix(description, 20, options.seed + 2_000))
@@ -172,6 +174,7 @@ def main() -> None:
     measure.add_argument("--other-queries", type=int, default=50, help="of each other kind")
     measure.add_argument("--repeats", type=int, default=3)
     measure.add_argument("--weight", type=float, help="replaces the model's lexical weight")
+    measure.add_argument("--all-terms", action="store_true", help="no build omits frequent terms")
     measure.add_argument("--seed", type=int, default=2, help="of the queries")
     options = parser.parse_args()
     if options.command == "measure":

@@ -6,6 +6,7 @@ DIRECTORY/terms-NAME/, segments-NAME/               the term index and the dense
 This module also runs under the interpreter of an older build, so it uses only interfaces that both have.
 """
 
+import dataclasses
 import functools
 import inspect
 import os
@@ -102,7 +103,9 @@ def _run_round(
     results = pool.map(functools.partial(_train_sites, model_path, description, number), groups)
     update, statistics, term_counts = map(sum, zip(*results, strict=True))
     encoder = load_encoder(model_path)
-    encoder.lexical = LexicalModel.from_counts(term_counts, encoder.default_lexical_weight)
+    lexical = LexicalModel.from_counts(term_counts, encoder.default_lexical_weight)
+    # Older builds read only this format. Each worker then scores as its own build's rounds would.
+    encoder.lexical = dataclasses.replace(lexical, omits_frequent_terms=False)
     step = encoder.compute_step(update / TRAINING_SITE_COUNT, TRAINING_SITE_COUNT)
     content = encoder.serialize(encoder.get_parameters() + step, statistics)
     model_path.unlink()  # The encoder still maps the old file.

@@ -39,6 +39,7 @@ class OpenSite:
     def __init__(self, directory: Path, terms_name: str, segments_name: str) -> None:
         self.encoder = load_encoder(directory / "model.safetensors")
         self.lexical: LexicalModel = self.encoder.lexical
+        self.set_omission(self.lexical.document_count > 0)
         self._temporary_directory = tempfile.TemporaryDirectory(prefix="open-", dir=directory)
         links, start_bytes = Path(self._temporary_directory.name), read_anonymous_bytes()
         link_files(directory / f"segments-{segments_name}", links / "index", "*.segment")
@@ -50,6 +51,10 @@ class OpenSite:
         }
         self._scans: dict[tuple[float, bool], ShardScan] = {}
         self._links, self._start_bytes = links, start_bytes
+
+    def set_omission(self, omits_frequent_terms: bool) -> None:
+        if hasattr(self.lexical, "omits_frequent_terms"):
+            self.lexical = dataclasses.replace(self.lexical, omits_frequent_terms=omits_frequent_terms)
 
     def set_weight(self, weight: float) -> None:
         self.lexical = dataclasses.replace(self.lexical, weight=weight)
@@ -78,7 +83,9 @@ class OpenSite:
                 "views": self.views,
                 "readers": {},
             }
-            names = [field.name for field in dataclasses.fields(ShardScan) if field.init]
+            names = [
+                each.name for each in dataclasses.fields(ShardScan) if each.default is dataclasses.MISSING
+            ]
             self._scans[key] = ShardScan(**{name: values.get(name) for name in names})
         return self._scans[key]
 

@@ -1,5 +1,6 @@
 """Scored terms, their statistics, and their part of a model file."""
 
+import dataclasses
 import math
 
 import numpy as np
@@ -30,6 +31,23 @@ def test_score_is_bm25_over_the_sum_of_idf():
     bm25 = fee_idf / (1 + half_saturation) + tax_idf * 2 / (2 + half_saturation)
     scores = model.score_texts(["the tax fee"], ["tax fee and tax", "other"])[0]
     assert scores == pytest.approx([3 * bm25 / (fee_idf + tax_idf), 0], abs=0.005)
+
+
+@pytest.mark.parametrize("omits_frequent_terms", [False, True])
+def test_a_version_stores_whether_it_omits_frequent_terms(omits_frequent_terms):
+    texts = ["account fee"] * 1_500 + ["fee review"] * 500
+    trained = LexicalModel.from_counts(count_terms(texts), 3)
+    lexical = dataclasses.replace(trained, omits_frequent_terms=omits_frequent_terms)
+    model = open_model(replace_lexical_model(MODEL, lexical)).lexical
+
+    def list_words(query):
+        return [word for _, word in model.parse_query(query).words]
+
+    assert trained.omits_frequent_terms
+    assert list_words("account 44171234 review") == ["account", "44171234", "review"][omits_frequent_terms:]
+    assert (list_words("account review"), list_words("fee")) == (["account", "review"], ["fee"])
+    (score, frequent_score), *_ = model.score_texts(["account 44171234"], ["44171234 x1", "account x1"])
+    assert score > 1 and (frequent_score == 0) == omits_frequent_terms
 
 
 @pytest.mark.parametrize(
@@ -116,7 +134,7 @@ def test_lexical_model_is_replaced_without_changing_vectors():
 @pytest.mark.parametrize(
     "tensors",
     [
-        {"lexical.parameters": np.array([2, 1, 0, 50], np.float32)},
+        {"lexical.parameters": np.array([3, 1, 0, 50], np.float32)},
         {"lexical.parameters": np.array([1, -1, 0, 50], np.float32)},
         {"lexical.parameters": np.array([1, 1, 0, 0], np.float32)},
         {"lexical.idf": np.zeros((2, 4), np.uint8)},

@@ -86,6 +86,7 @@ def choose_query_terms(
     rare_code: int,
     weight: float,
     average_length: float,
+    omits_frequent_terms: bool,
     /,
 ) -> tuple[bytes, tuple[tuple[int, str], ...]]:
     """Return the fields of a `LexicalQuery` (`encoder/lexical.py`)."""

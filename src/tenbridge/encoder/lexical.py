@@ -58,12 +58,16 @@ class LexicalQuery(NamedTuple):
 
 @dataclass(frozen=True, eq=False)
 class LexicalModel:
-    """`LexicalModel(weight)` has no statistics: all terms have the same IDF. Raises ValueError if invalid."""
+    """`LexicalModel(weight)` has no statistics: all terms have the same IDF. Raises ValueError if invalid.
+
+    With `omits_frequent_terms`, a query does not score a term with under a tenth of its highest IDF.
+    """
 
     weight: float
     document_count: int = 0
     average_length: float = _DEFAULT_AVERAGE_LENGTH
     idf_codes: NDArray[np.uint8] = field(default_factory=lambda: np.ones((len(_ROW_SHIFTS), 1), np.uint8))
+    omits_frequent_terms: bool = False
 
     def __post_init__(self) -> None:
         if not 0 <= self.weight <= MAX_LEXICAL_WEIGHT:
@@ -90,7 +94,8 @@ class LexicalModel:
         frequencies = np.where(sketch >= threshold, sketch, threshold / 4)
         idf = np.log((document_count + 1) / (frequencies + 0.5))
         codes = np.clip(np.rint(idf / _IDF_STEP), 1, 255).astype(np.uint8)
-        return cls(weight, document_count, max(int(counts[TOTAL_LENGTH_INDEX]) / document_count, 1), codes)
+        average_length = max(int(counts[TOTAL_LENGTH_INDEX]) / document_count, 1)
+        return cls(weight, document_count, average_length, codes, omits_frequent_terms=True)
 
     @cached_property
     def _rare_code(self) -> int:
@@ -102,7 +107,13 @@ class LexicalModel:
             return LexicalQuery()
         return LexicalQuery(
             *native.choose_query_terms(
-                query, get_folding_table(), self.idf_codes, self._rare_code, self.weight, self.average_length
+                query,
+                get_folding_table(),
+                self.idf_codes,
+                self._rare_code,
+                self.weight,
+                self.average_length,
+                self.omits_frequent_terms,
             )
         )
 

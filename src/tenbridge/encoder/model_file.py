@@ -26,8 +26,8 @@ _HEADER_LENGTH_BYTES = 8
 _CACHE_LINE_BYTES = 64
 _LEXICAL_PARAMETERS, _LEXICAL_IDF = "lexical.parameters", "lexical.idf"
 # Identifies the scored terms, their hashes and the BM25 constants.
-# Statistics are meaningless under any other.
-_LEXICAL_FORMAT = 1
+# Statistics are meaningless under any other. The two differ only in `omits_frequent_terms`.
+_LEXICAL_FORMATS = (1, 2)
 _DTYPES: dict[str, DTypeLike] = {"F16": np.float16, "F32": np.float32, "U8": np.uint8}
 
 
@@ -63,11 +63,13 @@ class ModelFile:
         parameters = self.get_tensor(_LEXICAL_PARAMETERS, np.float32, 1)
         check_vector_size(f"tensor {_LEXICAL_PARAMETERS!r}", parameters, 4)
         lexical_format, weight, document_count, average_length = parameters.tolist()
-        if lexical_format != _LEXICAL_FORMAT:
-            raise InvalidModelError(f"lexical format={lexical_format:g}, expected {_LEXICAL_FORMAT}")
+        if lexical_format not in _LEXICAL_FORMATS:
+            raise InvalidModelError(f"lexical format={lexical_format:g}, expected one of {_LEXICAL_FORMATS}")
         idf_codes = self.get_tensor(_LEXICAL_IDF, np.uint8, 2)
         try:
-            return LexicalModel(weight, int(document_count), average_length, idf_codes)
+            return LexicalModel(
+                weight, int(document_count), average_length, idf_codes, lexical_format != _LEXICAL_FORMATS[0]
+            )
         except ValueError as error:
             raise InvalidModelError(str(error)) from error
 
@@ -78,7 +80,8 @@ class ModelFile:
             if name not in (_LEXICAL_PARAMETERS, _LEXICAL_IDF)
         }
         if lexical is not None:
-            parameters = [_LEXICAL_FORMAT, lexical.weight, lexical.document_count, lexical.average_length]
+            lexical_format = _LEXICAL_FORMATS[lexical.omits_frequent_terms]
+            parameters = [lexical_format, lexical.weight, lexical.document_count, lexical.average_length]
             tensors |= {
                 _LEXICAL_PARAMETERS: np.array(parameters, np.float32),
                 _LEXICAL_IDF: lexical.idf_codes,

@@ -5,6 +5,7 @@
 #include "patterns.h"
 
 enum { MIN_NAME_LENGTH = 4, MAX_NAME_LENGTH = 24, SHORT_PART = 2, LONG_PART = 3, MIN_CONSONANT_COUNT = 3 };
+enum { MAX_IDF_RATIO = 10 };
 enum { MIN_SLOT_COUNT = 512, CACHED_STEM_COUNT = 1 << 15, MIN_CACHED_TEXT_COUNT = 128 };
 /* Above every code point, so that the hashes of different kinds of term differ. */
 enum { FORM_SALT = 0x200000, CONSONANT_SALT, PART_SALT };
@@ -202,6 +203,15 @@ static float compute_weight_factor(ChosenTerm chosen, const IdfTable *table, flo
     return is_rare_form ? 1 + form_factor : 1;
 }
 
+/* Such a term hardly changes a ranking, but has the longest postings (journal/omitted-terms.md). */
+static size_t omit_frequent_terms(ChosenTerm *chosen, size_t count) {
+    size_t max_code = 0, kept_count = 0;
+    for (size_t i = 0; i < count; i++) max_code = chosen[i].idf_code > max_code ? chosen[i].idf_code : max_code;
+    for (size_t i = 0; i < count; i++)
+        if (MAX_IDF_RATIO * (size_t)chosen[i].idf_code >= max_code) chosen[kept_count++] = chosen[i];
+    return kept_count;
+}
+
 size_t choose_query_terms(const TextTerms *terms, const IdfTable *table, ChosenTerm *chosen) {
     size_t count = 0;
     for (const TextTerm *term = terms->terms; term < terms->terms + terms->count; term++) {
@@ -212,7 +222,7 @@ size_t choose_query_terms(const TextTerms *terms, const IdfTable *table, ChosenT
         uint8_t code =
             term->kind == STEM_TERM ? find_stem_idf_code(table, term->first, term->hash) : find_idf_code(table, term->hash);
         if (term->kind == FORM_TERM && code < table->rare_code) continue;
-        ChosenTerm next = {term, code * sqrtf(term->frequency), code};
+        ChosenTerm next = {term, code * sqrtf(term->frequency), code, code};
         if (count == MAX_QUERY_TERMS && !is_preferred(next, chosen[count - 1])) continue;
         size_t index = count < MAX_QUERY_TERMS ? count++ : count - 1;
         for (; index && is_preferred(next, chosen[index - 1]); index--) chosen[index] = chosen[index - 1];
@@ -222,6 +232,7 @@ size_t choose_query_terms(const TextTerms *terms, const IdfTable *table, ChosenT
     size_t stem_count = 0;
     while (stem_count < count && chosen[stem_count].term->kind == STEM_TERM) stem_weight += chosen[stem_count++].weight;
     for (size_t i = 0; i < count; i++) chosen[i].weight *= compute_weight_factor(chosen[i], table, stem_count) / stem_weight;
+    if (table->omits_frequent_terms) count = omit_frequent_terms(chosen, count);
     qsort(chosen, count, sizeof *chosen, compare_hashes);
     return count;
 }

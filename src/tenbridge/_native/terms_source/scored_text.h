@@ -43,11 +43,13 @@ typedef struct {
     const uint8_t *codes;
     size_t column_count;
     uint8_t rare_code; /* That of every unpublished term. */
+    bool omits_frequent_terms;
 } IdfTable;
 
 typedef struct {
     const TextTerm *term;
     float priority, weight;
+    uint8_t idf_code;
 } ChosenTerm;
 
 /* Reuses the buffers of `terms`, and returns false when out of memory. Any word of a query may be a name, but in a
@@ -66,5 +68,5 @@ uint64_t hash_form(uint64_t word_hash);
 uint8_t compute_impact_code(const TextTerms *terms, const TextTerm *term);
 
 /* Sets at most MAX_QUERY_TERMS terms, ordered by hash, and returns their number.
- * The weights are relative to the sum of the stems' IDF. */
+ * The weights are relative to the sum of the stems' IDF, including that of the omitted ones. */
 size_t choose_query_terms(const TextTerms *terms, const IdfTable *table, ChosenTerm *chosen);

@@ -136,10 +136,11 @@ PyObject *bind_choose_query_terms(PyObject *Py_UNUSED(module), PyObject *argumen
     Py_buffer codes;
     uint8_t rare_code;
     float weight, average_length;
-    if (!PyArg_ParseTuple(arguments, "UO&y*bff", &query, convert_folding_table, &table, &codes, &rare_code, &weight,
-                          &average_length))
+    int omits_frequent_terms;
+    if (!PyArg_ParseTuple(arguments, "UO&y*bffp", &query, convert_folding_table, &table, &codes, &rare_code, &weight,
+                          &average_length, &omits_frequent_terms))
         return NULL;
-    IdfTable idf = {codes.buf, codes.len / IDF_ROW_COUNT, rare_code};
+    IdfTable idf = {codes.buf, codes.len / IDF_ROW_COUNT, rare_code, omits_frequent_terms};
     TextCall call = {0};
     TextTerms terms = {0};
     ChosenTerm chosen[MAX_QUERY_TERMS];
