@@ -4,16 +4,10 @@
 
 #include "kernels.h"
 
-enum { WORD_ROWS = 64, PREFETCHED_BYTES = 1024 };
+enum { PREFETCHED_BYTES = 2048 };
 
-/* At least WORD_ROWS bytes follow a dense list, so a word's codes may start at any index up to `count`. */
-static inline const uint8_t *get_codes(const TermList *list, size_t index) {
-    return list->codes + (index < list->count ? index : list->count);
-}
-
-static inline void prefetch_list(const uint64_t *word, const uint8_t *codes) {
-    __builtin_prefetch((const void *)((uintptr_t)word + PREFETCHED_BYTES));
-    __builtin_prefetch((const void *)((uintptr_t)codes + PREFETCHED_BYTES));
+static inline void prefetch_ahead(const void *address) {
+    __builtin_prefetch((const void *)((uintptr_t)address + PREFETCHED_BYTES));
 }
 
 __attribute__((always_inline)) static inline size_t output_rows(uint64_t bits, Match first, Match *matches) {
@@ -22,15 +16,19 @@ __attribute__((always_inline)) static inline size_t output_rows(uint64_t bits, M
     return count;
 }
 
-static size_t add_levels_portable(const TermList *list, size_t first_word, size_t word_count, size_t index,
-                                  const uint8_t *table, uint8_t *levels) {
-    for (const uint64_t *word = list->bitmap + first_word; word_count--; word++, levels += WORD_ROWS) {
-        const uint8_t *start = get_codes(list, index), *code = start;
-        prefetch_list(word, code);
-        for (uint64_t bits = *word; bits; bits &= bits - 1) levels[__builtin_ctzll(bits)] += table[*code++];
-        index += code - start;
+static void translate_codes_portable(const uint8_t *codes, size_t count, const uint8_t *table, uint8_t *entries) {
+    for (const uint8_t *end = codes + count; codes < end; codes += WORD_ROWS, entries += WORD_ROWS) {
+        prefetch_ahead(codes);
+#pragma GCC unroll 64
+        for (size_t i = 0; i < WORD_ROWS; i++) entries[i] = table[codes[i]];
     }
-    return index;
+}
+
+static void add_levels_portable(const uint64_t *bitmap, size_t word_count, const uint8_t *entries, uint8_t *levels) {
+    for (; word_count--; bitmap++, levels += WORD_ROWS) {
+        prefetch_ahead(bitmap);
+        for (uint64_t bits = *bitmap; bits; bits &= bits - 1) levels[__builtin_ctzll(bits)] += *entries++;
+    }
 }
 
 static size_t select_rows_portable(uint8_t *levels, size_t word_count, uint8_t min_level, Match first, Match *matches) {
@@ -59,32 +57,18 @@ __attribute__((constructor)) static void compute_expansions(void) {
         for (uint64_t row = 0, index = 0; row < 8; row++) expansions[bits] |= (bits >> row & 1 ? index++ : 0x80) << 8 * row;
 }
 
-/* AVX2 has no lookup in 256 bytes, so the codes of RANK_INTERVAL rows are first translated one by one. */
-AVX2 static size_t add_levels_avx2(const TermList *list, size_t first_word, size_t word_count, size_t index,
-                                   const uint8_t *table, uint8_t *levels) {
-    enum { BLOCK_WORDS = RANK_INTERVAL / WORD_ROWS };
-    uint8_t entries[RANK_INTERVAL + 16] = {0};
-    for (const uint64_t *word = list->bitmap + first_word, *end = word + word_count; word < end;) {
-        const uint64_t *stop = end - word < BLOCK_WORDS ? end : word + BLOCK_WORDS;
-        const uint8_t *codes = get_codes(list, index), *next = entries;
-        size_t count = 0, remaining_count = list->codes + list->count - codes;
-        for (const uint64_t *each = word; each < stop; each++) count += __builtin_popcountll(*each);
-        for (size_t first = 0; first < count && first < remaining_count; first += 8) {
-            prefetch_list(word, codes + first);
+AVX2 static void add_levels_avx2(const uint64_t *bitmap, size_t word_count, const uint8_t *entries, uint8_t *levels) {
+    for (const uint8_t *bits = (const uint8_t *)bitmap, *end = bits + 8 * word_count; bits < end; bits += RANK_INTERVAL / 8) {
+        prefetch_ahead(bits);
 #pragma GCC unroll 8
-            for (size_t i = first; i < first + 8; i++) entries[i] = table[codes[i]];
-        }
-        index += count;
-        for (const uint8_t *bits = (const uint8_t *)word; bits < (const uint8_t *)stop; bits += 2, levels += 16) {
-            uint64_t offsets = __builtin_popcount(bits[0]) * UINT64_C(0x0101010101010101);
-            __m128i shuffle = _mm_set_epi64x(expansions[bits[1]] + offsets, expansions[bits[0]]);
-            __m128i expanded = _mm_shuffle_epi8(_mm_loadu_si128((const __m128i *)next), shuffle);
+        for (size_t i = 0; i < RANK_INTERVAL / 8; i += 2, levels += 16) {
+            uint64_t low = bits[i], high = bits[i + 1], offsets = __builtin_popcount(low) * UINT64_C(0x0101010101010101);
+            __m128i shuffle = _mm_set_epi64x(expansions[high] + offsets, expansions[low]);
+            __m128i expanded = _mm_shuffle_epi8(_mm_loadu_si128((const __m128i *)entries), shuffle);
             _mm_storeu_si128((__m128i *)levels, _mm_add_epi8(_mm_loadu_si128((const __m128i *)levels), expanded));
-            next += __builtin_popcount(bits[0] | bits[1] << 8);
+            entries += __builtin_popcount(low | high << 8);
         }
-        word = stop;
     }
-    return index;
 }
 
 AVX2 static size_t select_rows_avx2(uint8_t *levels, size_t word_count, uint8_t min_level, Match first, Match *matches) {
@@ -101,31 +85,48 @@ AVX2 static size_t select_rows_avx2(uint8_t *levels, size_t word_count, uint8_t 
     return count;
 }
 
-AVX512 static size_t add_levels_avx512(const TermList *list_pointer, size_t first_word, size_t word_count, size_t index,
-                                       const uint8_t *table, uint8_t *levels) {
-    const TermList list = *list_pointer;
+AVX512 static void translate_codes_avx512(const uint8_t *codes, size_t count, const uint8_t *table, uint8_t *entries) {
     __m512i quarters[4];
     for (size_t i = 0; i < 4; i++) quarters[i] = _mm512_loadu_si512(table + 64 * i);
-    for (const uint64_t *word = list.bitmap + first_word; word_count--; word++, levels += WORD_ROWS) {
-        const uint8_t *next = get_codes(&list, index);
-        uint64_t bits = *word;
-        prefetch_list(word, next);
-        __m512i codes = _mm512_maskz_expand_epi8(bits, _mm512_loadu_si512(next)), sums = _mm512_loadu_si512(levels);
-        __m512i entries = _mm512_mask_blend_epi8(_mm512_movepi8_mask(codes),
-                                                 _mm512_permutex2var_epi8(quarters[0], codes, quarters[1]),
-                                                 _mm512_permutex2var_epi8(quarters[2], codes, quarters[3]));
-        _mm512_storeu_si512(levels, _mm512_mask_add_epi8(sums, bits, sums, entries));
-        index += __builtin_popcountll(bits);
+    for (const uint8_t *end = codes + count; codes < end; codes += WORD_ROWS, entries += WORD_ROWS) {
+        prefetch_ahead(codes);
+        __m512i indexes = _mm512_loadu_si512(codes);
+        _mm512_storeu_si512(entries, _mm512_mask_blend_epi8(_mm512_movepi8_mask(indexes),
+                                                            _mm512_permutex2var_epi8(quarters[0], indexes, quarters[1]),
+                                                            _mm512_permutex2var_epi8(quarters[2], indexes, quarters[3])));
     }
-    return index;
+}
+
+AVX512 static void add_levels_avx512(const uint64_t *bitmap, size_t word_count, const uint8_t *entries, uint8_t *levels) {
+    for (const uint64_t *end = bitmap + word_count; bitmap < end; bitmap += WORDS_PER_RANK) {
+        prefetch_ahead(bitmap);
+#pragma GCC unroll 8
+        for (size_t i = 0; i < WORDS_PER_RANK; i++, levels += WORD_ROWS) {
+            uint64_t bits = bitmap[i];
+            __m512i values = _mm512_loadu_si512(entries), sums = _mm512_loadu_si512(levels);
+            /* On Zen 4 and 5, the zeroing form waits for the previous value of its output register. */
+            values = _mm512_mask_expand_epi8(values, bits, values);
+            _mm512_storeu_si512(levels, _mm512_mask_add_epi8(sums, bits, sums, values));
+            entries += __builtin_popcountll(bits);
+        }
+    }
 }
 
 AVX512 static size_t select_rows_avx512(uint8_t *levels, size_t word_count, uint8_t min_level, Match first,
                                         Match *matches) {
     size_t count = 0;
-    for (__m512i minimum = _mm512_set1_epi8(min_level); word_count--; levels += WORD_ROWS, first.row += WORD_ROWS) {
-        count += output_rows(_mm512_cmpge_epu8_mask(_mm512_loadu_si512(levels), minimum), first, matches + count);
-        _mm512_storeu_si512(levels, _mm512_setzero_si512());
+    __m512i minimum = _mm512_set1_epi8(min_level), *next = (__m512i *)levels;
+    for (__m512i *end = next + word_count; next < end; next += WORDS_PER_RANK, first.row += RANK_INTERVAL) {
+        __m512i maxima = _mm512_loadu_si512(next);
+        for (size_t i = 1; i < WORDS_PER_RANK; i++) maxima = _mm512_max_epu8(maxima, _mm512_loadu_si512(next + i));
+        if (_mm512_cmpge_epu8_mask(maxima, minimum))
+            for (size_t i = 0; i < WORDS_PER_RANK; i++)
+                count += output_rows(_mm512_cmpge_epu8_mask(_mm512_loadu_si512(next + i), minimum),
+                                     (Match){first.row + i * WORD_ROWS, first.value}, matches + count);
+        for (size_t i = 0; i < WORDS_PER_RANK; i++) {
+            _mm512_storeu_si512(next + i, _mm512_setzero_si512());
+            __asm__("" ::: "memory"); /* Prevents a slower `rep stos`. */
+        }
     }
     return count;
 }
@@ -133,10 +134,11 @@ AVX512 static size_t select_rows_avx512(uint8_t *levels, size_t word_count, uint
 
 const BitmapKernels *get_bitmap_kernels(void) {
 #ifdef __x86_64__
-    static const BitmapKernels avx512 = {add_levels_avx512, select_rows_avx512}, avx2 = {add_levels_avx2, select_rows_avx2};
+    static const BitmapKernels avx512 = {translate_codes_avx512, add_levels_avx512, select_rows_avx512};
+    static const BitmapKernels avx2 = {translate_codes_portable, add_levels_avx2, select_rows_avx2};
     if (kernels == &avx512_kernels) return &avx512;
     if (kernels == &avx2_kernels) return &avx2;
 #endif
-    static const BitmapKernels portable = {add_levels_portable, select_rows_portable};
+    static const BitmapKernels portable = {translate_codes_portable, add_levels_portable, select_rows_portable};
     return &portable;
 }

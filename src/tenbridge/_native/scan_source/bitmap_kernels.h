@@ -1,17 +1,20 @@
-/* Kernels that bound the scores of dense lists, one byte per row. Rows come in words of 64. */
+/* Kernels that bound the scores of dense lists, one byte per row. A `word_count` is a multiple of
+ * WORDS_PER_RANK. */
 #pragma once
 
 #include "scored_terms.h"
+
+enum { WORD_ROWS = 64, WORDS_PER_RANK = RANK_INTERVAL / WORD_ROWS };
 
 typedef struct {
     uint32_t row, value;
 } Match;
 
 typedef struct {
-    /* Adds the table's entry for each posting's impact code to its row's level. The sums must fit. Starts with the
-     * code at `index`, and returns the index after the last. */
-    size_t (*add_levels)(const TermList *list, size_t first_word, size_t word_count, size_t index,
-                         const uint8_t table[IMPACT_CODE_COUNT], uint8_t *levels);
+    /* Outputs the table's entry for each code. It reads and writes up to WORD_ROWS bytes beyond `count`. */
+    void (*translate_codes)(const uint8_t *codes, size_t count, const uint8_t table[IMPACT_CODE_COUNT], uint8_t *entries);
+    /* Adds consecutive `entries` to the levels of the set bits, and reads up to WORD_ROWS more. The sums must fit. */
+    void (*add_levels)(const uint64_t *bitmap, size_t word_count, const uint8_t *entries, uint8_t *levels);
     /* Outputs `first` for each row of at least the positive `min_level`, with its offset added to the row. Clears
      * the levels, and returns the number of matches. The output needs one spare element. */
     size_t (*select_rows)(uint8_t *levels, size_t word_count, uint8_t min_level, Match first, Match *matches);

@@ -13,7 +13,25 @@ enum {
     MAX_EPOCH = (1 << (32 - IMPACT_BITS)) - 1,
 };
 
+/* Prefetches the start of a sequential read. */
+static inline void prefetch_bytes(const void *start, size_t size) {
+    for (size_t offset = 0; offset < size && offset < PREFETCHED_POSTINGS * sizeof(uint32_t); offset += LINE_BYTES)
+        __builtin_prefetch((const char *)start + offset);
+}
+
+/* Like `prefetch_bytes`, and also prefetches the checksums of all `size` bytes. */
+static inline void prefetch_read(const TermPart *part, const void *start, size_t size) {
+    prefetch_bytes(start, size);
+    if (!part->blocks.checksums) return;
+    size_t block = ((const char *)start - part->blocks.content) / CHECKSUM_BLOCK_BYTES;
+    prefetch_bytes(part->blocks.checksums + block, (size / CHECKSUM_BLOCK_BYTES + 1) * sizeof(uint32_t) + LINE_BYTES);
+}
+
 /* Sparse lists */
+
+static inline size_t estimate_posting_count(const RowChunk *chunk, const TermList *list) {
+    return (uint64_t)list->count * (chunk->stop - chunk->start) / count_part_rows(chunk->part);
+}
 
 typedef struct {
     const uint32_t *next, *end;
@@ -22,8 +40,7 @@ typedef struct {
 static Cursor start_read(const RowChunk *chunk, PostingList *list) {
     if (list->next_row != chunk->start) list->next_index = seek_row(chunk->part, &list->stored, chunk->start);
     Cursor cursor = {list->stored.postings + list->next_index, list->stored.postings + list->stored.count};
-    for (ptrdiff_t i = 0; i < PREFETCHED_POSTINGS && i < cursor.end - cursor.next; i += POSTINGS_PER_LINE)
-        __builtin_prefetch(cursor.next + i);
+    prefetch_read(chunk->part, cursor.next, estimate_posting_count(chunk, &list->stored) * sizeof(uint32_t));
     return cursor;
 }
 
@@ -66,7 +83,6 @@ static inline uint32_t find_window_stop(const RowChunk *chunk, uint32_t start) {
 typedef struct {
     PostingList *sparse[MAX_QUERY_TERMS], *dense[MAX_QUERY_TERMS];
     Cursor cursors[MAX_QUERY_TERMS];
-    size_t code_indexes[MAX_QUERY_TERMS];
     size_t sparse_count, dense_count;
     uint32_t pending_value;
     uint32_t min_value; /* For the sum over these lists. It is positive. */
@@ -107,32 +123,46 @@ __attribute__((always_inline)) static inline size_t collect_postings(RowChunk *c
     return count;
 }
 
+typedef struct {
+    const uint8_t *codes;
+    size_t count;
+} CodeRange;
+
+/* Returns the impact codes that a dense list has in the rows [start, stop), which are aligned like a chunk's. */
+static inline CodeRange find_codes(const TermList *list, uint32_t start, uint32_t stop) {
+    size_t first = list->ranks[start / RANK_INTERVAL], last = list->ranks[(stop - 1) / RANK_INTERVAL + 1];
+    bool is_valid = first <= last && last <= list->count && last - first <= stop - start;
+    return is_valid ? (CodeRange){list->codes + first, last - first} : (CodeRange){list->codes, 0};
+}
+
+static void prefetch_dense_list(const RowChunk *chunk, const TermList *list) {
+    CodeRange range = find_codes(list, chunk->start, chunk->stop);
+    prefetch_bytes(list->bitmap + chunk->start / WORD_ROWS, (chunk->stop - chunk->start) / 8);
+    prefetch_read(chunk->part, range.codes, range.count);
+}
+
+static void verify_codes(RowChunk *chunk, const TermList *list) {
+    CodeRange range = find_codes(list, chunk->start, chunk->stop);
+    if (range.count) verify_read(chunk->part, range.codes, range.codes + range.count);
+    chunk->read_bytes += range.count;
+}
+
 /* Like `collect_postings`, with the levels of the dense lists as a bound, and for rows that are only in those too. */
 static size_t collect_levels(RowChunk *chunk, Collection *lists, uint32_t start, uint32_t stop, size_t count) {
     const BitmapKernels *bitmap_kernels = get_bitmap_kernels();
-    size_t word_count = (stop - start + 63) / 64;
+    size_t word_count = round_up(stop - start, RANK_INTERVAL) / WORD_ROWS;
     uint8_t *levels = chunk->levels + start % MIN_WINDOW_ROWS;
-    for (size_t i = 0; i < lists->dense_count; i++)
-        lists->code_indexes[i] = bitmap_kernels->add_levels(&lists->dense[i]->stored, start / 64, word_count,
-                                                            lists->code_indexes[i], lists->dense[i]->scores->levels, levels);
+    for (size_t i = 0; i < lists->dense_count; i++) {
+        const TermList *list = &lists->dense[i]->stored;
+        CodeRange range = find_codes(list, start, stop);
+        __builtin_prefetch(list->ranks + stop / RANK_INTERVAL + MIN_WINDOW_ROWS / RANK_INTERVAL);
+        bitmap_kernels->translate_codes(range.codes, range.count, lists->dense[i]->scores->levels, chunk->entries);
+        bitmap_kernels->add_levels(list->bitmap + start / WORD_ROWS, word_count, chunk->entries, levels);
+    }
     if (lists->sparse_count) count = collect_postings(chunk, lists, start, stop, true, count);
     uint64_t min_level = (lists->min_value - 1) / ((uint64_t)chunk->level_step << SCORE_SHIFT) + 1;
     return count + bitmap_kernels->select_rows(levels, word_count, min_level < UINT8_MAX ? min_level : UINT8_MAX,
                                                (Match){start, 0}, chunk->matches + count);
-}
-
-/* Sets [*start, *stop) to the impact codes that a dense list has in the chunk. */
-static void find_chunk_codes(const RowChunk *chunk, const TermList *list, const uint8_t **start, const uint8_t **stop) {
-    size_t first = list->ranks[chunk->start / RANK_INTERVAL], last = list->ranks[(chunk->stop - 1) / RANK_INTERVAL + 1];
-    last = last < list->count ? last : list->count;
-    *start = list->codes + (first < last ? first : last), *stop = list->codes + last;
-}
-
-static void verify_chunk_codes(RowChunk *chunk, const TermList *list) {
-    const uint8_t *start, *stop;
-    find_chunk_codes(chunk, list, &start, &stop);
-    if (start < stop) verify_read(chunk->part, start, stop);
-    chunk->read_bytes += stop - start;
 }
 
 void collect_matches(RowChunk *chunk, PostingList *const *read_lists, size_t list_count, uint32_t unread_value) {
@@ -144,7 +174,7 @@ void collect_matches(RowChunk *chunk, PostingList *const *read_lists, size_t lis
     for (size_t i = 0; i < list_count; i++) {
         PostingList *list = read_lists[i];
         if (list->stored.bitmap) {
-            lists.code_indexes[lists.dense_count] = list->stored.ranks[chunk->start / RANK_INTERVAL];
+            prefetch_dense_list(chunk, &list->stored);
             lists.dense[lists.dense_count++] = list, lists.pending_value += list->max_value;
         } else {
             size_t index = lists.sparse_count++;
@@ -164,7 +194,7 @@ void collect_matches(RowChunk *chunk, PostingList *const *read_lists, size_t lis
         if (count >= CHUNK_MATCH_COUNT) chunk->stop = stop;
     }
     for (size_t i = 0; i < lists.sparse_count; i++) finish_read(chunk, lists.sparse[i], lists.cursors[i]);
-    for (size_t i = 0; i < lists.dense_count; i++) verify_chunk_codes(chunk, &lists.dense[i]->stored);
+    for (size_t i = 0; i < lists.dense_count; i++) verify_codes(chunk, &lists.dense[i]->stored);
     chunk->read_bytes += lists.dense_count * (chunk->stop - chunk->start) / 8;
     /* Damage can give any row. */
     uint32_t last_row = row_count - 1, pending_value = lists.pending_value;
@@ -240,7 +270,7 @@ static void refine_by_codes(RowChunk *chunk, const PostingList *list) {
         for (size_t i = 0; i < count; i++) __builtin_prefetch(codes[i] = find_code(&stored, chunk->matches[indexes[i]].row));
         for (size_t i = 0; i < count; i++) chunk->matches[indexes[i]].value += values[*codes[i]] - max_value;
     }
-    verify_chunk_codes(chunk, &stored);
+    verify_codes(chunk, &stored);
     remove_low_matches(chunk);
 }
 
@@ -258,7 +288,7 @@ static void refine_by_lookups(RowChunk *chunk, const PostingList *list) {
 }
 
 void refine_matches(RowChunk *chunk, PostingList *list) {
-    size_t posting_count = (uint64_t)list->stored.count * (chunk->stop - chunk->start) / count_part_rows(chunk->part);
+    size_t posting_count = estimate_posting_count(chunk, &list->stored);
     if (!list->stored.bitmap) {
         if (posting_count * sizeof(uint32_t) < chunk->match_count * LOOKUP_BYTES) refine_by_postings(chunk, list);
         else refine_by_lookups(chunk, list);

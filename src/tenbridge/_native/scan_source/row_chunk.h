@@ -22,6 +22,7 @@ typedef struct {
     /* By row of a window. The first two are zero between windows. */
     uint32_t sums[MAX_WINDOW_ROWS];
     _Alignas(64) uint8_t levels[MIN_WINDOW_ROWS];
+    uint8_t entries[MIN_WINDOW_ROWS + WORD_ROWS]; /* The levels of one dense list's postings. */
     uint32_t codes[MAX_WINDOW_ROWS]; /* Impact codes below the `epoch` in which they were written. */
 } RowChunk;
 
