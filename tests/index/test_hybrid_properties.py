@@ -10,10 +10,11 @@ from benchmarks.index.sites import create_snapshot
 from tenbridge.encoder.lexical import LexicalModel, count_terms
 from tenbridge.index.hits import select_detailed_hits
 from tenbridge.index.hybrid import LexicalSearch
+from tenbridge.index.jobs import run_index_job
 from tenbridge.index.version_index import InvalidVectorError, VersionIndex
 from tenbridge.protocol.documents import Document
 from tenbridge.terms.segment import PendingRows
-from tests.index.support import create_vectors
+from tests.index.support import create_vectors, normalize_rows
 
 DIMENSION, SHARD_COUNT = 16, 2
 WORDS = np.array([f"w{first}{second}o" for first in "bcdfghkmnpqrtvxz" for second in "bcdfghkmnpqrtvxz"])
@@ -115,3 +116,40 @@ def test_search_beyond_its_time_limit_fails_and_affects_no_later_search(tmp_path
     with pytest.raises(TimeoutError):
         scan.search(vector.data, (10,), time_limit_s=0)
     assert site.search(scan, vector, terms, 10, time_limit_s=1e3) == expected
+
+
+@pytest.mark.parametrize("topic_size", [15, 1_000])
+def test_estimates_keep_a_topic_with_better_vectors_and_fewer_terms(tmp_path, topic_size):
+    """Unrelated rows have the best lexical scores, so they fill the first rounds of candidates."""
+    random, row_count, dimension, topic_count = np.random.default_rng(7), 40_000, 64, 10
+    centers = normalize_rows(random.standard_normal((topic_count, dimension)))
+    vectors = normalize_rows(random.standard_normal((row_count, dimension)))
+    topics = np.arange(topic_count * topic_size) % topic_count
+    topic_rows = random.permutation(row_count)[: len(topics)]
+    vectors[topic_rows] = normalize_rows(centers[topics] + 0.5 * vectors[topic_rows])
+    texts = np.array(
+        [f"alpha {'beta ' * (row % 5 == 0)}{'x ' * (row % 23)}" for row in range(row_count)], object
+    )
+    texts[topic_rows] = [f"beta {'x ' * (row % 23)}" for row in topic_rows]
+    index, snapshots = (
+        VersionIndex(tmp_path, dimension, [0], 0.95),
+        {0: create_snapshot(0, np.ones(row_count, bool))},
+    )
+    index.append_vectors(0, 0, vectors.astype(np.float16))
+    job = index.plan_job(snapshots)
+    run_index_job(job, centers.astype(np.float32))
+    index.install_job(job)
+    scan, model, postings = (
+        index.prepare_scan(snapshots, False),
+        LexicalModel(1),
+        build_postings(texts, 0, row_count),
+    )
+    assert scan.segments and scan.miss_share
+    lexical = LexicalSearch(((postings,),), (model.parse_query("alpha beta").content,), (10,))
+    scores = centers @ vectors.T + model.score_texts(["alpha beta"], texts.tolist())
+    for limit in (1, 10, 100):
+        recalls = []
+        for center, row_scores in zip(centers.astype(np.float32), scores, strict=True):
+            (hits,) = select_detailed_hits([scan.search(center.data, (limit,), lexical)], (limit,))
+            recalls += [hit[2] >= np.sort(row_scores)[-limit] - 1e-3 for hit in hits]
+        assert len(recalls) == topic_count * limit and np.mean(recalls) >= 0.95

@@ -42,6 +42,7 @@ def search(
     lexical: tuple[object, ...] | None = None,
     segment_seconds: float = 0,
     exact_seconds: float = 0,
+    miss_share: float = 0,
     time_limit_s: float = ...,
     /,
 ) -> tuple[bytes, int, int]:

@@ -34,6 +34,8 @@ _HITS_PER_QUERY_COST = 25
 # Fewer rows lower the k-th score, so more lists are probed. The measured cost follows this power of the share
 # of live rows, and is about the same for one shard as for all.
 _LIVE_SHARE_EXPONENT = -0.75
+# The share of the misses that the recall target allows, which the estimates of a hybrid search may spend.
+_HYBRID_MISS_SHARE = 0.5
 
 
 class InvalidVectorError(Exception):
@@ -69,6 +71,8 @@ class PreparedScan(NamedTuple):
     dimension: int
     # Later segments lack the rows that have died since the snapshots.
     chain: _SegmentChain
+    # The share of the hits that a hybrid search may miss, in addition to those that the segments miss.
+    miss_share: float
 
     def search(
         self,
@@ -84,10 +88,10 @@ class PreparedScan(NamedTuple):
         """
         if lexical is None and self.estimate_seconds(limits) > time_limit_s:
             raise TimeoutError(f"the search needs more than time_limit_s={time_limit_s}")
-        shards, segments, seconds, exact_seconds, dimension, _ = self
-        costs = seconds - exact_seconds, exact_seconds
+        shards, segments, seconds, exact_seconds, dimension, _, miss_share = self
+        options = seconds - exact_seconds, exact_seconds, miss_share, time_limit_s
         try:
-            return scan.search(shards, segments, queries, dimension, limits, lexical, *costs, time_limit_s)[0]
+            return scan.search(shards, segments, queries, dimension, limits, lexical, *options)[0]
         except ValueError as error:
             raise InvalidRequestError(str(error)) from error
         except LookupError as error:
@@ -277,7 +281,9 @@ class VersionIndex:
         """`snapshots` are current, or are selections from those of `parent`."""
         chain = self._chain if parent is None else parent.chain
         views = tuple([self._columns[shard].get_view(snapshot) for shard, snapshot in snapshots.items()])
-        return PreparedScan(views, *self._choose_segments(chain, snapshots, exact), self._dimension, chain)
+        segments, seconds, exact_seconds = self._choose_segments(chain, snapshots, exact)
+        miss_share = _HYBRID_MISS_SHARE * (1 - self._recall_target) if segments else 0
+        return PreparedScan(views, segments, seconds, exact_seconds, self._dimension, chain, miss_share)
 
     def close(self) -> None:
         for column in self._columns.values():

@@ -107,9 +107,9 @@ PyObject *bind_search(PyObject *Py_UNUSED(module), PyObject *arguments) {
     VectorSearch vectors;
     HybridIndex index = {.vectors = &vectors};
     double time_limit = INFINITY;
-    if (!PyArg_ParseTuple(arguments, "O!O!y*nO!|Offd", &PyTuple_Type, &shards, &PyTuple_Type, &segments, &queries,
+    if (!PyArg_ParseTuple(arguments, "O!O!y*nO!|Offfd", &PyTuple_Type, &shards, &PyTuple_Type, &segments, &queries,
                           &vectors.dimension, &PyTuple_Type, &limits, &lexical, &index.segment_seconds,
-                          &index.exact_seconds, &time_limit))
+                          &index.exact_seconds, &index.miss_share, &time_limit))
         return NULL;
     index.deadline = read_clock() + time_limit;
     size_t query_count = PyTuple_GET_SIZE(limits);

@@ -1,15 +1,8 @@
 /* Hybrid ranking: the inner product plus weighted BM25 (docs/ranking.md). Nothing here needs the GIL. */
 #pragma once
 
-#include "row_chunk.h"
+#include "query_terms.h"
 #include "vector_search.h"
-
-/* The weights are positive. `dense_limit` is the least number of hits of a vector search for this query. */
-typedef struct {
-    QueryTerm terms[MAX_QUERY_TERMS];
-    size_t term_count, dense_limit;
-    float average_length;
-} LexicalQuery;
 
 /* Scratch memory for one search at a time. Only the pages in use become resident. */
 typedef struct HybridWorkspace HybridWorkspace;
@@ -23,6 +16,8 @@ typedef struct {
     size_t part_count;
     /* The expected time of a vector search for 10 hits: in its segments, and in the rows that it scans exactly. */
     float segment_seconds, exact_seconds;
+    /* The share of the hits that estimates may be expected to miss. At 0, only the vector search can miss one. */
+    float miss_share;
     double deadline; /* On the clock of `read_clock`. */
     HybridWorkspace *workspace;
 } HybridIndex;
