@@ -54,6 +54,12 @@ class PermissionDeniedError(TenbridgeError):
     http_status = 403
 
 
+class UnsupportedMethodError(PermissionDeniedError):
+    """The called process does not serve the method, in its role or in its release."""
+
+    code = "unsupported_method"
+
+
 class NotFoundError(TenbridgeError):
     code = "not_found"
     http_status = 404
@@ -104,6 +110,12 @@ class OverloadedError(UnavailableError):
 
 class UnreachableError(UnavailableError):
     code = "unreachable"
+
+
+class IncompatiblePeerError(UnreachableError):
+    """Two processes have no wire version in common."""
+
+    code = "incompatible"
 
 
 class DeadlineExceededError(UnavailableError):

@@ -195,7 +195,7 @@ def test_every_method_accepts_exactly_its_callers(cluster, server, table, relati
                 codes[name] = (await asyncio.wait_for(result, 30)).code
         return codes
 
-    assert asyncio.run(call_methods()) == {
-        name: "invalid_request" if name in table[relation].split() else "permission_denied"
-        for name in LOCAL_METHODS | list_methods()
-    }
+    expected_codes = dict.fromkeys(LOCAL_METHODS | list_methods(), "unsupported_method")
+    expected_codes |= dict.fromkeys(" ".join(table.values()).split(), "permission_denied")
+    expected_codes |= dict.fromkeys(table[relation].split(), "invalid_request")
+    assert asyncio.run(call_methods()) == expected_codes

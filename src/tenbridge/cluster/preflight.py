@@ -35,7 +35,7 @@ from tenbridge.errors import ConfigurationError, TenbridgeError
 from tenbridge.node.state.placement import check_placement
 from tenbridge.protocol.method import Identity
 from tenbridge.security.tls import TrustStore
-from tenbridge.transport.frames import WIRE_PROTOCOL
+from tenbridge.transport.frames import WIRE_VERSIONS, get_wire_version
 
 Config = NodeConfig | GatewayConfig | CoordinatorConfig
 Outcome = tuple[Literal["ok", "warning", "failed"], str]
@@ -159,13 +159,15 @@ class Preflight:
 
     def _check_peer(self, expected: Identity, address: str) -> Outcome:
         context = self._trust_store.create_context(self._config, server_side=False)
-        context.set_alpn_protocols([WIRE_PROTOCOL])
+        context.set_alpn_protocols(list(WIRE_VERSIONS))
 
-        def check_certificate(der: bytes) -> None:
+        def check_stream(stream: ssl.SSLSocket) -> None:
+            der = stream.getpeercert(binary_form=True) or b""
             if (identity := self._trust_store.verify_certificate(der)) != expected:
                 raise ConfigurationError(f"address={address} answers as {identity}, expected {expected}")
+            get_wire_version(stream.selected_alpn_protocol())
 
-        return _check_handshake(context, address, check_certificate)
+        return _check_handshake(context, address, check_stream)
 
 
 def _load_process_config(path: Path) -> Config:
@@ -219,7 +221,7 @@ def _check_etcd_member(etcd: EtcdConfig, url: str) -> Outcome:
 
 
 def _check_handshake(
-    context: ssl.SSLContext, address: str, check_certificate: Callable[[bytes], None] | None = None
+    context: ssl.SSLContext, address: str, check_stream: Callable[[ssl.SSLSocket], None] | None = None
 ) -> Outcome:
     """An unreachable peer is only a warning, because members start in any order."""
     host, port = split_address(address)
@@ -228,8 +230,8 @@ def _check_handshake(
             socket.create_connection((host, port), _CONNECT_TIMEOUT_S) as connection,
             context.wrap_socket(connection, server_hostname=host) as stream,
         ):
-            if check_certificate is not None:
-                check_certificate(stream.getpeercert(binary_form=True) or b"")
+            if check_stream is not None:
+                check_stream(stream)
             return _check_acceptance(stream, address)
     except ssl.SSLError as error:
         return "failed", f"{address}: the TLS handshake failed: {error}"

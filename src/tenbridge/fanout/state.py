@@ -17,6 +17,7 @@ POLL_INTERVAL_S = 0.02
 # When attempts fail differently, the failure latest in this order is reported.
 _FAILURE_ORDER: tuple[Failure, ...] = (
     "unreachable",
+    "incompatible",
     "timeout",
     "incomplete",
     "overloaded",
@@ -26,6 +27,8 @@ _FAILURE_ORDER: tuple[Failure, ...] = (
 )
 _FAILURES_BY_ERROR_CODE: dict[str, Failure] = {
     "unreachable": "unreachable",
+    "incompatible": "incompatible",
+    "unsupported_method": "incompatible",
     "timeout": "timeout",
     "overloaded": "overloaded",
     "permission_denied": "refused",

@@ -3,6 +3,7 @@
 import shutil
 import time
 from collections.abc import Iterator, Mapping
+from importlib.metadata import version
 from pathlib import Path
 from typing import Any
 
@@ -35,6 +36,8 @@ class ProcessMonitor(Collector):
         self._audit = audit
         self._network = network
         self._reloader = reloader
+        # An upgrade can replace the installed package while this process runs.
+        self._software_version = version("tenbridge")
 
     def read_figures(self) -> ProcessFigures:
         network = self._network
@@ -53,6 +56,7 @@ class ProcessMonitor(Collector):
             audit_stalled=self._audit is not None and self._audit.is_stalled,
             audit_archive_overdue=self._audit is not None and self._audit.is_archive_overdue,
             cpu_seconds=time.process_time(),
+            software_version=self._software_version,
         )
 
     def read_named_figures(self) -> dict[str, ProcessFigures]:
@@ -83,3 +87,11 @@ def collect_process_metrics(figures_by_process: Mapping[str, ProcessFigures]) ->
         for process, figures in figures_by_process.items():
             family.add_metric([process], getattr(figures, field))
         yield family
+    family = GaugeMetricFamily(
+        "tenbridge_software_info",
+        "1, with the release that the process runs",
+        labels=["process", "software_version"],
+    )
+    for process, figures in figures_by_process.items():
+        family.add_metric([process, figures.software_version], 1)
+    yield family

@@ -20,7 +20,9 @@ from tenbridge.limits import (
 from tenbridge.protocol.documents import CaseDocument
 from tenbridge.protocol.status import BuildProgress, ReplicaStatus
 
-MissingReason = Literal["unreachable", "timeout", "incomplete", "version_not_ready", "overloaded", "refused"]
+MissingReason = Literal[
+    "unreachable", "timeout", "incomplete", "version_not_ready", "overloaded", "refused", "incompatible"
+]
 Ranking = Literal["hybrid", "dense"]
 Chunks = Annotated[list[str], Meta(min_length=1, max_length=MAX_RECORD_CHUNKS)]
 CANCELLABLE_PATHS = ("/v1/documents", "/v1/training-pairs", "/v1/deletions")
@@ -360,6 +362,7 @@ class NodeSummary(Struct, frozen=True, kw_only=True):
     backbone_row_count: int = 0
     closed_reason: str | None = None
     policy_revision: int = 0
+    software_version: str | None = None
 
 
 class StatusResponse(Struct, frozen=True, kw_only=True):
@@ -375,6 +378,7 @@ class StatusResponse(Struct, frozen=True, kw_only=True):
     document_count: int | None
     healthy: bool
     replicas_healthy: bool = False
+    software_version: str | None = None
     builds: list[BuildProgress]
     problems: list[str]
     nodes: list[NodeSummary]

@@ -86,6 +86,7 @@ class ProcessFigures(Struct, frozen=True, kw_only=True):
     audit_stalled: bool = False
     audit_archive_overdue: bool
     cpu_seconds: float
+    software_version: str = ""
 
 
 class NodeStatus(Struct, frozen=True, kw_only=True):

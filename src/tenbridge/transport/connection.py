@@ -8,12 +8,12 @@ from typing import Any, cast
 
 import msgspec
 
-from tenbridge.errors import AuthenticationError, TenbridgeError
+from tenbridge.errors import TenbridgeError
 from tenbridge.protocol.method import Identity
 from tenbridge.security.tls import TrustStore
 from tenbridge.security.tls_session import TlsSession
 from tenbridge.transport.flushing import Flusher
-from tenbridge.transport.frames import WIRE_PROTOCOL, FrameParser
+from tenbridge.transport.frames import FrameParser, get_wire_version
 
 logger = logging.getLogger(__name__)
 
@@ -36,6 +36,7 @@ class Connection(asyncio.Protocol):
         self.is_open = False
         self.is_congested = False
         self.close_reason = "the connection was closed"
+        self.close_error: Exception | None = None
         self._trust_store = trust_store
         self._loop = asyncio.get_running_loop()
         self._context = context
@@ -130,14 +131,13 @@ class Connection(asyncio.Protocol):
 
     def _authenticate_peer(self) -> None:
         self._handshake_timer.cancel()
-        if self._tls.ssl_object.selected_alpn_protocol() != WIRE_PROTOCOL:
-            raise AuthenticationError(f"the other end does not speak protocol={WIRE_PROTOCOL!r}")
         self.certificate = self._tls.ssl_object.getpeercert(binary_form=True) or b""
         self.remote_identity = self._trust_store.verify_certificate(self.certificate)
+        self.wire_version = get_wire_version(self._tls.ssl_object.selected_alpn_protocol())
         self.accept_identity(self.remote_identity)
         self.is_open = True
 
     def _close_with_error(self, error: Exception) -> None:
-        self.close_reason = str(error)
+        self.close_reason, self.close_error = str(error), error
         logger.warning("closed the connection to %s: %s", self._transport.get_extra_info("peername"), error)
         self.close()

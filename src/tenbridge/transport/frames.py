@@ -6,11 +6,12 @@ from typing import Any
 
 import msgspec
 
-from tenbridge.errors import CorruptionError, TenbridgeError, restore_error
+from tenbridge.errors import CorruptionError, IncompatiblePeerError, TenbridgeError, restore_error
 from tenbridge.limits import MAX_FRAME_BYTES
 
-# Negotiated by ALPN, so that processes with different wire formats never exchange a frame.
-WIRE_PROTOCOL = "tenbridge/4"
+# The wire versions by ALPN name. A server selects its first that the client offers, so the newest is first.
+# A release also lists its predecessor's version, and sends a peer only what `Peer.get_wire_version` allows.
+WIRE_VERSIONS = {"tenbridge/4": 4}
 
 # Body length, kind, method code, call id, timeout in seconds, clock. A request carries the sender's clock.
 # A reply carries that clock plus the service time, from which the caller derives the network round trip.
@@ -20,6 +21,13 @@ REQUEST, NOTIFICATION, CANCEL, REPLY, ERROR = range(5)
 FrameHandler = Callable[[int, int, int, float, float, bytes], None]
 
 _decode_error = msgspec.msgpack.Decoder(tuple[str, str, dict[str, Any]]).decode
+
+
+def get_wire_version(selected_protocol: str | None) -> int:
+    """`selected_protocol` is the result of ALPN."""
+    if selected_protocol not in WIRE_VERSIONS:
+        raise IncompatiblePeerError(f"the other end's release speaks none of protocols={list(WIRE_VERSIONS)}")
+    return WIRE_VERSIONS[selected_protocol]
 
 
 def encode_error(error: TenbridgeError) -> bytes:

@@ -15,7 +15,7 @@ from tenbridge.security.tls import TrustStore
 from tenbridge.transport.connection import Connection
 from tenbridge.transport.flushing import Flusher
 from tenbridge.transport.forwarding import CallForwarder
-from tenbridge.transport.frames import WIRE_PROTOCOL
+from tenbridge.transport.frames import WIRE_VERSIONS
 from tenbridge.transport.peer import Peer
 from tenbridge.transport.server import Dispatcher, IncomingCall, ServerConnection
 from tenbridge.transport.site_client import SiteClient
@@ -56,7 +56,7 @@ class Network:
         server_context = trust_store.create_context(config, server_side=True)
         client_context = trust_store.create_context(config, server_side=False)
         for context in (server_context, client_context):
-            context.set_alpn_protocols([WIRE_PROTOCOL])
+            context.set_alpn_protocols(list(WIRE_VERSIONS))
 
         # The store is updated in place, because handshakes and training rounds in progress refer to it.
         self.trust_store.update_members(consortium)

@@ -15,6 +15,7 @@ from tenbridge.errors import (
     AuthenticationError,
     CorruptionError,
     DeadlineExceededError,
+    IncompatiblePeerError,
     OverloadedError,
     RequestTooLargeError,
     TenbridgeError,
@@ -27,7 +28,16 @@ from tenbridge.resolver import open_connection
 from tenbridge.security.tls import TrustStore
 from tenbridge.transport.connection import Connection
 from tenbridge.transport.flushing import Flusher
-from tenbridge.transport.frames import CANCEL, ERROR, HEADER, NOTIFICATION, REPLY, REQUEST, decode_error
+from tenbridge.transport.frames import (
+    CANCEL,
+    ERROR,
+    HEADER,
+    NOTIFICATION,
+    REPLY,
+    REQUEST,
+    WIRE_VERSIONS,
+    decode_error,
+)
 
 MIN_RECONNECT_DELAY_S = 0.05
 MAX_RECONNECT_DELAY_S = 0.5
@@ -90,7 +100,8 @@ class Channel:
         self.connection: ClientConnection | None = None
         self.calls: dict[int, tuple[Method[Any, Any], Callable[[Any], None]]] = {}
         self.unsent_frames: dict[int, tuple[bytes, bytes]] = {}
-        self.has_failed = False
+        # The class of the last connection failure.
+        self.failure_type: type[UnreachableError] | None = None
         self.context = context
         self._trust_store = trust_store
         self._task: asyncio.Task[None] | None = None
@@ -116,10 +127,10 @@ class Channel:
         if not self._is_bulk:
             self.peer.is_connected = connection is not None
 
-    def _fail_calls(self, reason: str) -> None:
-        self.has_failed = True
+    def _fail_calls(self, reason: str, failure_type: type[UnreachableError] = UnreachableError) -> None:
+        self.failure_type = failure_type
         self.unsent_frames.clear()
-        failure = UnreachableError(f"{self.peer.name} at {self.peer.address} is unreachable: {reason}")
+        failure = failure_type(f"{self.peer.name} at {self.peer.address} is unreachable: {reason}")
         for call_id in self.calls:
             asyncio.get_running_loop().call_soon(self.fail_call, call_id, failure)
 
@@ -137,6 +148,8 @@ class Channel:
             raise
         if address != self.peer.address:
             connection.close_after_address_change()
+        if isinstance(connection.close_error, IncompatiblePeerError):
+            raise connection.close_error
         if not connection.is_open:
             raise ConnectionRefusedError(connection.close_reason)
         return connection
@@ -146,21 +159,22 @@ class Channel:
         while True:
             try:
                 connection = await self._open_connection()
+            except IncompatiblePeerError as error:
+                self._fail_calls(error.detail, IncompatiblePeerError)
             except OSError as error:
-                reason = str(error) or type(error).__name__
+                self._fail_calls(str(error) or type(error).__name__)
             else:
                 connect_time = read_clock()
                 self._set_connection(connection)
                 while self.unsent_frames:
                     connection.send_frame(*self.unsent_frames.pop(next(iter(self.unsent_frames))))
                 await connection.closed.wait()
-                reason = connection.close_reason
                 self._set_connection(None)
                 if read_clock() - connect_time > MAX_RECONNECT_DELAY_S:
                     delay_s = MIN_RECONNECT_DELAY_S
                 if self.peer.on_disconnect is not None:
                     self.peer.on_disconnect(self.peer.name)
-            self._fail_calls(reason)
+                self._fail_calls(connection.close_reason)
             await asyncio.sleep(delay_s * random.uniform(0.5, 1))
             delay_s = min(2 * delay_s, MAX_RECONNECT_DELAY_S)
 
@@ -190,6 +204,11 @@ class Peer:
         # Indexed by `Method.bulk`, which is also the lowest bit of a call id.
         self._channels = [Channel(self, trust_store, context, is_bulk) for is_bulk in (False, True)]
         self._call_ids = itertools.count(2, 2)
+
+    def get_wire_version(self, method: Method[Any, Any]) -> int:
+        """Return the version for a call that starts now. A call that awaits a handshake needs the oldest."""
+        connection = self._channels[method.bulk].connection
+        return min(WIRE_VERSIONS.values()) if connection is None else connection.wire_version
 
     def record_round_trip(self, sample_s: float) -> None:
         """Queueing only adds to a sample, so the estimate follows low samples fast and high ones slowly."""
@@ -254,8 +273,8 @@ class Peer:
             return call_id
         elif connection is not None or len(channel.unsent_frames) >= MAX_UNSENT_CALLS:
             error = OverloadedError(f"the send queue to {self.name} is full")
-        elif channel.has_failed:
-            error = UnreachableError(f"{self.name} at {self.address} is unreachable")
+        elif channel.failure_type is not None:
+            error = channel.failure_type(f"{self.name} at {self.address} is unreachable")
         else:
             channel.start()
             channel.unsent_frames[call_id] = (header, body)

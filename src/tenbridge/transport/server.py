@@ -19,6 +19,7 @@ from tenbridge.errors import (
     PermissionDeniedError,
     TenbridgeError,
     UnavailableError,
+    UnsupportedMethodError,
 )
 from tenbridge.protocol.method import Identity, Method, classify_caller
 from tenbridge.security.tls import TrustStore
@@ -127,11 +128,11 @@ class Dispatcher:
         )
 
     def authorize_method(self, caller: Identity, method_code: int) -> tuple[Method[Any, Any], CallHandler]:
-        entry = self.handlers.get(method_code)
-        if entry is None or classify_caller(caller, self.identity) not in entry[0].callers:
-            name = method_code if entry is None else entry[0].name
+        if (entry := self.handlers.get(method_code)) is None:
+            raise UnsupportedMethodError(f"{self.identity.name} does not serve method={method_code}")
+        if classify_caller(caller, self.identity) not in entry[0].callers:
             raise PermissionDeniedError(
-                f"role={caller.role} of site={caller.site} may not call method={name}"
+                f"role={caller.role} of site={caller.site} may not call method={entry[0].name}"
             )
         return entry
 

@@ -186,6 +186,18 @@ def simulate_slow_embedding():
     service._embed_texts = embed_texts_slowly
 
 
+def add_next_wire_version():
+    from tenbridge.transport import frames
+
+    frames.WIRE_VERSIONS = {"tenbridge/99": 99} | frames.WIRE_VERSIONS
+
+
+def keep_only_next_wire_version():
+    from tenbridge.transport import frames
+
+    frames.WIRE_VERSIONS = {"tenbridge/99": 99}
+
+
 def advance_wall_clock():
     """`time.time` is one hour ahead."""
     read_time = time.time

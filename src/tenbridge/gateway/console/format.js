@@ -4,6 +4,7 @@ import { createText } from "./dom.js";
 
 const MISSING_REASONS = {
   unreachable: "could not be reached",
+  incompatible: "runs an incompatible release",
   timeout: "did not answer in time",
   incomplete: "could search only a part of its documents",
   version_not_ready: "is still building the index of this model version",

@@ -54,6 +54,7 @@ def _summarize_node(name: str, status: NodeStatus | None) -> NodeSummary:
         backbone_row_count=status.backbone_row_count,
         closed_reason=status.closed_reason,
         policy_revision=status.policy_revision,
+        software_version=status.figures.software_version if status.figures else None,
     )
 
 
@@ -121,7 +122,7 @@ class StatusRoutes:
         cut_off_names = await self._site.list_unreachable_nodes(list(nodes))
         problems = problems + [f"{self._gateway_name} cannot reach {name}" for name in cut_off_names]
         figures_by_name = {name: node.figures for name, node in nodes.items()}
-        figures_by_name[self._gateway_name] = await self._read_figures()
+        figures_by_name[self._gateway_name] = own_figures = await self._read_figures()
         problems += self._list_search_problems(active_version, missing_sites)
         problems += _list_process_problems(figures_by_name, _PROCESS_FAILURES)
         replicas_healthy = status is not None and status.healthy
@@ -133,6 +134,7 @@ class StatusRoutes:
                 document_count=status.document_count if status else None,
                 healthy=not problems,
                 replicas_healthy=replicas_healthy,
+                software_version=own_figures.software_version,
                 builds=builds,
                 problems=problems + _list_process_problems(figures_by_name, _PROCESS_PROBLEMS),
                 nodes=[_summarize_node(peer.name, nodes.get(peer.name)) for peer in self._site.peers],
