@@ -29,7 +29,7 @@ def parse_arguments() -> argparse.Namespace:
         "--documents", type=parse_count, default=1_000_000, help="15/16 are at the first of two"
     )
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--cores-per-node", type=parse_count, default=1)
+    parser.add_argument("--cores-per-node", type=int, default=0, help="0: all processes share all cores")
     parser.add_argument("--search-rate", type=parse_positive, default=100, help="per second")
     parser.add_argument("--put-rate", type=parse_positive, default=40, help="per second")
     parser.add_argument("--duration", type=parse_positive, default=10, help="seconds of a window")
@@ -64,7 +64,7 @@ def run_scenarios(arguments: argparse.Namespace) -> None:
             )
             for name in arguments.scenarios:
                 wait_until_settled(api)
-                traffic.run_beside(partial(time.sleep, _WARM_UP_S), *rates)
+                traffic.run_beside(partial(time.sleep, _WARM_UP_S), scenarios.search_rate, scenarios.put_rate)
                 SCENARIOS[name](scenarios)
     finally:
         local.stop()

@@ -20,6 +20,9 @@ from benchmarks.profiles import Dataset
 _SETTLING_S = 3
 _CUTOVER_WINDOW_S = 10
 _PROBE_RATE = 20
+_RATE_STEP = 1.15
+_QUEUED_S = 0.5
+_CAPACITY_SHARE = 2 / 3
 
 
 @dataclass
@@ -36,6 +39,20 @@ class Scenarios:
 
     def measure_steady_state(self) -> None:
         self._run_traffic("steady", partial(time.sleep, self.duration_s))
+
+    def measure_capacity(self) -> None:
+        """Raise the rate until searches fail or queue twice in a row. Later scenarios use a share of it."""
+        capacity, miss_count = self.search_rate, 0
+        while miss_count < 2:
+            rate = capacity * _RATE_STEP
+            self.traffic.run_beside(partial(time.sleep, _SETTLING_S), rate, self.put_rate)
+            searches = self.traffic.searches
+            miss_share = sum(bool(each.failure) or each.latency_s > _QUEUED_S for each in searches) / len(
+                searches
+            )
+            capacity, miss_count = (capacity, miss_count + 1) if miss_share > 0.01 else (rate, 0)
+        self.search_rate = _CAPACITY_SHARE * capacity
+        print(f"capacity={capacity:.0f} searches/s; continuing at {self.search_rate:.0f}")
 
     def measure_puts(self) -> None:
         """Print the CPU time that a put adds to each node, on an idle site and beside searches."""
@@ -157,6 +174,7 @@ class Scenarios:
 
 SCENARIOS = {
     "steady": Scenarios.measure_steady_state,
+    "capacity": Scenarios.measure_capacity,
     "puts": Scenarios.measure_puts,
     "migration": Scenarios.measure_migration,
     "bulk-load": Scenarios.measure_bulk_load,

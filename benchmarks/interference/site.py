@@ -15,7 +15,7 @@ TIMEOUT_S = 1_800
 
 
 class MeasuredSite:
-    """Each node gets `cores_per_node` cores, like a machine of its own. Other processes share the rest."""
+    """Each node gets `cores_per_node` cores, like a machine of its own, or with 0 shares all cores."""
 
     def __init__(self, local: LocalCluster, api: ClusterApi, cores_per_node: int) -> None:
         self.site = api.cluster.sites[0]
@@ -23,7 +23,7 @@ class MeasuredSite:
         self._api = api
         cores = sorted(os.sched_getaffinity(0))
         self._node_cores = {
-            node.name: cores[index * cores_per_node :][:cores_per_node]
+            node.name: cores[index * cores_per_node :][:cores_per_node] or cores
             for index, node in enumerate(self.nodes)
         }
         self._other_cores = cores[len(self._node_cores) * cores_per_node :]
