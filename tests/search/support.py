@@ -49,14 +49,14 @@ class FakePeer:
         self.requests, self.notifications, self.open_calls = [], [], {}
         self.latency_s = 0.0
         self.has_retired = lambda: False
-        self._retirement_call_ids = []
+        self.retirement_call_ids = []
         self._call_ids = itertools.count()
 
     def start_call(self, method, body, timeout_s, callback):
         call_id = next(self._call_ids)
         if method is AWAIT_RETIREMENT:
             self.open_calls[call_id] = callback
-            self._retirement_call_ids.append(call_id)
+            self.retirement_call_ids.append(call_id)
             if self.has_retired():
                 asyncio.get_running_loop().call_soon(self.report_retirement)
         elif method is not PING_SEARCH:
@@ -67,7 +67,7 @@ class FakePeer:
         return call_id
 
     def report_retirement(self):
-        for call_id in self._retirement_call_ids:
+        for call_id in self.retirement_call_ids:
             self._deliver_result(call_id, Empty())
 
     def cancel_call(self, call_id):

@@ -225,6 +225,16 @@ def test_superseded_query_is_encoded_again_and_held_until_the_retirement_quorum(
     run_scenario(scenario)
 
 
+def test_cutover_opens_no_retirement_call_if_the_replies_release_the_version(run_scenario):
+    async def scenario(gateway):
+        gateway.site_versions.update({"site-01": 2, "site-02": 2})
+        assert (await gateway.search()).model_version == 2
+        peers = [peer for peers in gateway.network.sites.values() for peer in peers]
+        assert not any(peer.retirement_call_ids for peer in peers)
+
+    run_scenario(scenario)
+
+
 def test_status_discovers_a_newer_version_and_is_null_without_coverage(run_scenario):
     async def scenario(gateway):
         gateway.site_versions.update({"site-01": 2, "site-02": 2})

@@ -13,7 +13,7 @@ from tenbridge.gateway.search.versions import VersionTracker
 from tenbridge.protocol.api import MissingSite
 from tenbridge.protocol.search import SiteRequest
 from tenbridge.protocol.versions import AWAIT_RETIREMENT, RolloutRecord, Signed
-from tenbridge.service import FALLBACK_INTERVAL_S, TaskSet
+from tenbridge.service import TaskSet
 
 PROBE_INTERVAL_S = 0.025
 PROBE_TIMEOUT_S = 0.25
@@ -28,6 +28,7 @@ class VersionProber:
         self._versions = versions
         self._tasks = tasks
         self._waiter_count = 0
+        self._release_request = asyncio.Event()
         self._probe_task: asyncio.Task[None] | None = None
         tasks.run_periodically(self._collect_retirements, 0, "collect retirements")
 
@@ -68,18 +69,23 @@ class VersionProber:
 
     async def wait_for_release(self, version: int, deadline: float) -> bool:
         versions = self._versions
-        return versions.released_version >= version or await versions.wait_until(
-            lambda: versions.released_version >= version, deadline
-        )
+        if versions.released_version >= version:
+            return True
+        self._release_request.set()
+        return await versions.wait_until(lambda: versions.released_version >= version, deadline)
 
     async def _collect_retirements(self) -> None:
-        """While the active version is unreleased, keep a call open at each site that has not retired."""
+        """While a response waits for its version's release, keep a call open at each unretired site.
+
+        Under load, the replies to the next batches release it first. Calls from every gateway to every node
+        would then only delay them (journal/cutover-interference.md).
+        """
+        await self._release_request.wait()
         versions, routes = self._versions, self._get_context().routes
+        await asyncio.sleep(PROBE_INTERVAL_S)
         record, signed = versions.record, versions.signed_record
         if record is None or signed is None or versions.released_version >= record.active.version:
-            await versions.wait_until(
-                lambda: versions.record is not record, read_clock() + FALLBACK_INTERVAL_S
-            )
+            self._release_request.clear()
             return
         version = record.active.version
         calls = [
