@@ -27,6 +27,7 @@ MAX_USAGE_MULTIPLE = 3.0
 MIN_BYTES_PER_S = 8.0 * 1024**2
 # Pacing stretches a task to at most this share of its timeout, which several consecutive tasks share.
 MAX_TIMEOUT_SHARE = 0.125
+SEARCH_RATE_HALF_LIFE_S = 3.0
 
 
 def _compute_quantile(delays: Collection[float]) -> float:
@@ -38,6 +39,7 @@ class BackgroundBudget:
 
     def __init__(self) -> None:
         self.bytes_per_s = math.inf
+        self._search_rate = 0.0
         self._baseline_delays = deque([0.0], BASELINE_INTERVAL_COUNT)
         self._queue_delays: list[float] = []
         self._interval_start_time = self._refill_time = read_clock()
@@ -47,6 +49,11 @@ class BackgroundBudget:
         self._queue_delays.append(queue_delay_s)
         if (now := read_clock()) - self._interval_start_time >= CONTROL_INTERVAL_S:
             self._refill_bucket(now)
+
+    def estimate_search_rate(self) -> float:
+        """Return the recent peak of search requests per second, which decays once they stop."""
+        self._refill_bucket(read_clock())
+        return self._search_rate
 
     def create_pacer(self, timeout_s: float) -> "TaskPacer":
         return TaskPacer(self, timeout_s)
@@ -69,6 +76,8 @@ class BackgroundBudget:
         self._refill_time = now
         if (elapsed_s := now - self._interval_start_time) >= CONTROL_INTERVAL_S:
             self._update_rate((self._granted_bytes - self._interval_start_bytes) / elapsed_s)
+            decayed_rate = self._search_rate * 0.5 ** (elapsed_s / SEARCH_RATE_HALF_LIFE_S)
+            self._search_rate = max(decayed_rate, len(self._queue_delays) / elapsed_s)
             self._interval_start_time, self._interval_start_bytes = now, self._granted_bytes
             self._queue_delays.clear()
 

@@ -75,8 +75,9 @@ def test_waiting_build_neither_keeps_its_retired_index_nor_reaches_its_successor
     sharing = Mock(announce_build=contextlib.nullcontext, copy_segment=AsyncMock(return_value=False))
     sampler = Mock(collect_calibration_queries=AsyncMock(return_value=[]))
     IndexMaintenance(shards, AsyncMock(), sampler, Mock(run_promotable=run_job), sharing, tasks)
-    maintain_indexes = tasks.run_periodically.call_args_list[0].args[0]
-    asyncio.run(maintain_indexes())
+    start_due_jobs = tasks.run_periodically.call_args_list[0].args[0]
+    asyncio.run(start_due_jobs())
+    asyncio.run(tasks.spawn.call_args.args[0])
     assert is_released == [True]
     successor.install_job.assert_not_called()
 

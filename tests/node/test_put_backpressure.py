@@ -120,7 +120,7 @@ def test_node_stays_disk_bound_while_its_backlog_oscillates(monkeypatch):
 
 
 def test_bulk_puts_wait_for_the_background_budget_until_their_timeout(monkeypatch):
-    budget = Mock(acquire_bytes=AsyncMock())
+    budget = Mock(acquire_bytes=AsyncMock(), estimate_search_rate=lambda: 0)
     limiter = backlog.BacklogLimiter(Mock(replicas={}), budget)
 
     async def run_put():
@@ -142,3 +142,14 @@ def test_bulk_puts_wait_for_the_background_budget_until_their_timeout(monkeypatc
         task.cancel()
 
     asyncio.run(run_puts())
+
+
+@pytest.mark.parametrize(
+    ("search_rate", "tail_row_count", "is_paced"),
+    [(0, 10**7, False), (1, 10**7, True), (1, 10**6, False), (500, 10**5, True), (10**4, 10**4, False)],
+)
+def test_tail_that_bulk_puts_may_leave_depends_on_the_search_rate(search_rate, tail_row_count, is_paced):
+    shards = Mock(replicas={})
+    shards.get_index().measure_tail.return_value = tail_row_count, tail_row_count * 1e-8
+    limiter = backlog.BacklogLimiter(shards, Mock(estimate_search_rate=lambda: search_rate))
+    assert limiter._is_tail_too_long() == is_paced

@@ -82,7 +82,7 @@ class Node:
 
     def install_vector_segment(self):
         header = MagicMock(starts={0: 0}, stops={0: 0}, stored_counts={0: 0}, dimension=DIMENSION)
-        self.index.install_job(MagicMock(level=0), MagicMock(header=header))
+        self.index.install_job(MagicMock(level=0, merged_count=0), MagicMock(header=header))
 
     def plan_foreign_search(self):
         batch = QueryBatch(1, DIGEST, VECTOR.tobytes(), (10,), SearchOptions())

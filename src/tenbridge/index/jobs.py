@@ -45,6 +45,8 @@ class ShardRange(msgspec.Struct, frozen=True):
 class IndexJob(msgspec.Struct, frozen=True, tag=True):
     """Build the segment at `level`, which replaces those at that level and above.
 
+    A merge replaces only `merged_count` segments. Jobs may run above it, and its end lowers their levels.
+
     Only the index that planned the job creates and installs `output_name`. A job that outlives that index may
     read another one's incomplete vectors in the same directory, but its output is never searched.
     """
@@ -55,6 +57,7 @@ class IndexJob(msgspec.Struct, frozen=True, tag=True):
     level: int
     ranges: tuple[ShardRange, ...]
     output_name: str
+    merged_count: int = 0
 
     @property
     def output_path(self) -> Path:

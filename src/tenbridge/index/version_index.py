@@ -20,7 +20,7 @@ from tenbridge.index.calibration import CALIBRATED_RANK, SECONDS_PER_EXACT_COMPO
 from tenbridge.index.column import VectorColumn
 from tenbridge.index.hybrid import LexicalSearch
 from tenbridge.index.jobs import IndexJob, ShardRange
-from tenbridge.index.planning import SegmentUsage, choose_rebuild_level, compute_tail_limit
+from tenbridge.index.planning import SegmentUsage, choose_rebuild, choose_rebuild_level, compute_tail_limit
 from tenbridge.index.segment import Segment, get_segment_path, open_segment
 from tenbridge.storage.rows import RowSnapshot
 
@@ -197,18 +197,27 @@ class VersionIndex:
         """Return whether every live row has a vector. Constant time while `snapshot` is unchanged."""
         return self._columns[shard].is_complete(snapshot)
 
-    def plan_job(self, snapshots: Mapping[int, RowSnapshot], purge: bool = False) -> IndexJob | None:
+    def plan_job(
+        self, snapshots: Mapping[int, RowSnapshot], purge: bool = False, merges: Sequence[IndexJob] = ()
+    ) -> IndexJob | None:
         """Return the next build, or None. `purge` drops every dead row from the segments.
 
-        The new segment leaves out any shard that is absent from `snapshots` or incomplete; the rows that it
-        replaces return to that shard's tail. The caller must install the job, or remove its `output_path`.
+        No job but `merges` may be running, and none at all during a purge. The new segment leaves out any
+        shard that is absent from `snapshots` or incomplete; the rows that it replaces return to that shard's
+        tail. The caller must install the job, or remove its `output_path`.
         """
         complete = {shard: rows for shard, rows in snapshots.items() if self.is_complete(shard, rows)}
         snapshots = snapshots if purge else complete
         if any(snapshot.row_count < self._chain.stops[shard] for shard, snapshot in snapshots.items()):
             return None  # After a restart, the shard is still replaying entries that the segments cover.
         usage = [_measure_usage(segment, snapshots) for segment in self._chain.segments]
-        level = choose_rebuild_level(usage, self._count_tail_rows(complete), purge)
+        tail_count = self._count_tail_rows(complete)
+        if purge:
+            level, is_merge = choose_rebuild_level(usage, tail_count, purge), False
+        else:
+            first_level = max((self._find_level(job) + job.merged_count for job in merges), default=0)
+            rebuild = choose_rebuild(usage, tail_count, min(first_level, len(usage)), len(merges))
+            level, is_merge = rebuild or (None, False)
         if level is None:
             return None
         ranges = []
@@ -216,12 +225,20 @@ class VersionIndex:
             if (snapshot := complete.get(shard)) is None:
                 ranges.append(ShardRange(shard, start, start, b""))
             else:
-                liveness = snapshot.liveness[start >> 3 : (snapshot.row_count + 7) >> 3].tobytes()
-                ranges.append(ShardRange(shard, start, snapshot.row_count, liveness))
+                stop = self._chain.stops[shard] if is_merge else snapshot.row_count
+                ranges.append(
+                    ShardRange(shard, start, stop, snapshot.liveness[start >> 3 : (stop + 7) >> 3].tobytes())
+                )
         output_name = f"build-{secrets.token_hex(8)}.tmp"
         (self._directory / output_name).touch(0o600)
         return IndexJob(
-            str(self._directory), self._dimension, self._recall_target, level, tuple(ranges), output_name
+            str(self._directory),
+            self._dimension,
+            self._recall_target,
+            level,
+            tuple(ranges),
+            output_name,
+            len(usage) - level if is_merge else 0,
         )
 
     def holds_dead_rows(self, snapshots: Mapping[int, RowSnapshot]) -> bool:
@@ -230,6 +247,13 @@ class VersionIndex:
             return True
         usages = (_measure_usage(segment, snapshots) for segment in self._chain.segments)
         return any(usage.live_count < usage.stored_count for usage in usages)
+
+    def measure_tail(self, snapshots: Mapping[int, RowSnapshot]) -> tuple[int, float]:
+        """Return the number of rows in no segment, and the seconds that their scan adds to a query."""
+        row_count = sum(
+            [max(rows.row_count - self._chain.stops[shard], 0) for shard, rows in snapshots.items()]
+        )
+        return row_count, row_count * self._seconds_per_row
 
     def is_indexed(self, snapshots: Mapping[int, RowSnapshot]) -> bool:
         """Return whether the tail is small, or as small as builds can keep it under ongoing writes."""
@@ -254,11 +278,16 @@ class VersionIndex:
         segment = segment or self.load_job_output(job)
         # While the replaced files are open, unlinking them does not free their pages in this thread.
         replaced_chain = self._chain
-        job.output_path.replace(get_segment_path(self._directory, job.level))
+        level = self._find_level(job)
+        job.output_path.replace(get_segment_path(self._directory, level))
         self.has_unsynced_writes = True
-        if self._replace_segments(job.level, segment):
-            self._installed_job_count += 1
-        self._remove_unused_segments()
+        try:
+            if self._replace_segments(level, segment):
+                self._installed_job_count += 1
+                if job.merged_count:
+                    self._move_segments(replaced_chain.segments, level + job.merged_count)
+        finally:
+            self._remove_unused_segments()
         del replaced_chain
 
     def search(
@@ -316,6 +345,20 @@ class VersionIndex:
 
     def _get_starts(self, level: int) -> dict[int, int]:
         return _SegmentChain(self._shards, self._chain.segments[:level]).stops
+
+    def _find_level(self, job: IndexJob) -> int:
+        """Return the present level of the job's first row, which merges below it may have lowered."""
+        starts = {item.shard: item.start for item in job.ranges}
+        levels = range(min(job.level, len(self._chain.segments)), -1, -1)
+        return next((level for level in levels if self._get_starts(level) == starts), job.level)
+
+    def _move_segments(self, earlier_segments: Sequence[Segment], first_level: int) -> None:
+        """Continue the chain with `earlier_segments[first_level:]`. A crash leaves their rows in the tail."""
+        for old_level, segment in enumerate(earlier_segments[first_level:], first_level):
+            level = len(self._chain.segments)
+            get_segment_path(self._directory, old_level).replace(get_segment_path(self._directory, level))
+            if not self._replace_segments(level, segment):
+                return
 
     def _load_segment(self, level: int) -> bool:
         try:

@@ -17,12 +17,14 @@ from tenbridge.background_budget import TaskPacer
 from tenbridge.clock import read_clock
 from tenbridge.errors import TenbridgeError, VersionNotReadyError
 from tenbridge.files import sync_path, write_incrementally
+from tenbridge.index.bitmaps import count_set_bits
 from tenbridge.index.jobs import IndexJob
 from tenbridge.index.segment import SegmentHeader, get_segment_path, open_segment
 from tenbridge.limits import TRANSFER_CHUNK_BYTES
 from tenbridge.node.state.shards import LocalShards
 from tenbridge.protocol.method import Identity
 from tenbridge.protocol.site import READ_SEGMENT, SegmentChunk, SegmentRequest
+from tenbridge.storage.rows import RowSnapshot
 from tenbridge.transport.network import Network, Peer
 
 logger = logging.getLogger(__name__)
@@ -130,7 +132,7 @@ class SegmentSharing:
         if header.dimension != job.dimension or header.starts != dict.fromkeys(replicas, 0):
             return False
         deadline = read_clock() + MAX_LAG_S
-        while any(replicas[shard].rows.row_count < stop for shard, stop in header.stops.items()):
+        while any(_is_behind(replicas[shard].rows, header, shard) for shard in header.stops):
             if read_clock() > deadline:
                 return False
             await asyncio.sleep(POLL_INTERVAL_S)
@@ -148,6 +150,12 @@ class SegmentSharing:
         path = get_segment_path(self._directory / request.sha256, 0)
         content, total_bytes = await asyncio.to_thread(_read_file_range, path, request.offset)
         return SegmentChunk(content, is_building, total_bytes)
+
+
+def _is_behind(rows: RowSnapshot, header: SegmentHeader, shard: int) -> bool:
+    """A merge reflects puts beyond its own rows."""
+    stop = header.stops[shard]
+    return rows.row_count < stop or count_set_bits(rows.liveness, 0, stop) > header.stored_counts[shard]
 
 
 def _read_file_range(path: Path, offset: int) -> tuple[bytes, int]:

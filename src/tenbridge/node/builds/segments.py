@@ -1,14 +1,16 @@
 """Has the worker seal, merge and retrain the search structures of a node's indexes."""
 
 import asyncio
+import logging
 import weakref
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Coroutine
 from functools import partial
+from typing import Any
 
 import msgspec
 
-from tenbridge.errors import UnavailableError
+from tenbridge.errors import TenbridgeError, UnavailableError
 from tenbridge.index.jobs import IndexJob
 from tenbridge.index.version_index import VersionIndex
 from tenbridge.node.builds.samples import SiteSampler
@@ -17,11 +19,14 @@ from tenbridge.node.state.models import NodeModels
 from tenbridge.node.state.shards import LocalShards
 from tenbridge.node.state.verification import verify_vectors
 from tenbridge.node.worker.client import WorkerClient
-from tenbridge.node.worker.jobs import BUILD_JOB_THREAD_COUNT, BuildJob
+from tenbridge.node.worker.jobs import BuildJob
 from tenbridge.service import FALLBACK_INTERVAL_S, TaskSet
 from tenbridge.storage.rows import RowSnapshot
 
+logger = logging.getLogger(__name__)
+
 INTERVAL_S = 1.0
+JOB_POLL_INTERVAL_S = 0.05
 # Planning counts the live rows of every segment, so fewer new or dead rows wait for FALLBACK_INTERVAL_S.
 MIN_URGENT_CHANGES = 64
 
@@ -41,32 +46,44 @@ class IndexMaintenance:
         self._sampler = sampler
         self._worker = worker
         self._sharing = sharing
-        self._job_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
+        self._tasks = tasks
+        self._running_jobs: defaultdict[str, list[IndexJob]] = defaultdict(list)
+        self._failures: dict[str, str] = {}
         # By index, while an erasure waits for its builds.
         self._urgency_checks: dict[str, Callable[[], bool]] = {}
-        # A new version's first build takes minutes, and the active version's tail must not grow meanwhile.
-        self._wake_events = [shards.create_change_event() for _ in range(BUILD_JOB_THREAD_COUNT)]
-        for event in self._wake_events:
-            maintain_indexes = partial(self._maintain_indexes, event)
-            tasks.run_periodically(
-                maintain_indexes, FALLBACK_INTERVAL_S, "maintain indexes", event, INTERVAL_S
-            )
+        self._wake_event = shards.create_change_event()
+        tasks.run_periodically(
+            self._start_due_jobs, FALLBACK_INTERVAL_S, "maintain indexes", self._wake_event
+        )
         self._planned_change_count = 0
         tasks.run_periodically(self._watch_writes, INTERVAL_S, "watch writes")
 
     async def _watch_writes(self) -> None:
         change_count = sum(2 * rows.row_count - rows.live_count for rows in self._get_snapshots().values())
-        if abs(change_count - self._planned_change_count) >= MIN_URGENT_CHANGES:
+        if self._failures or abs(change_count - self._planned_change_count) >= MIN_URGENT_CHANGES:
             self._planned_change_count = change_count
-            for event in self._wake_events:
-                event.set()
+            self._wake_event.set()
 
-    async def _maintain_indexes(self, wake_event: asyncio.Event) -> None:
-        for sha256 in list(self._shards.indexes):
-            if not (lock := self._job_locks[sha256]).locked():
-                async with lock:
-                    if await self._run_next_job(sha256):
-                        wake_event.set()
+    async def _start_due_jobs(self) -> None:
+        """A merge takes minutes, and the tail must not grow meanwhile (journal/bulk-load-interference.md)."""
+        self._failures = {
+            sha256: each for sha256, each in self._failures.items() if sha256 in self._shards.indexes
+        }
+        for sha256 in self._shards.indexes.keys() - self._urgency_checks.keys():
+            jobs = self._running_jobs[sha256]
+            while all(job.merged_count for job in jobs) and (build := self._plan_build(sha256)):
+                self._tasks.spawn(self._run_due_build(sha256, build), "build a segment")
+
+    async def _run_due_build(self, sha256: str, build: Coroutine[Any, Any, None]) -> None:
+        try:
+            await build
+        except (TenbridgeError, OSError) as error:
+            if self._failures.get(sha256) != repr(error):
+                logger.warning("a segment build of sha256=%s failed: %r", sha256, error)
+            self._failures[sha256] = repr(error)
+        else:
+            self._failures.pop(sha256, None)
+            self._wake_event.set()
 
     async def purge_segments(self, sha256: str, is_urgent: Callable[[], bool]) -> None:
         """Return once the index is closed, or its segments hold no row that was dead at the call.
@@ -78,22 +95,24 @@ class IndexMaintenance:
             await self._remove_dead_rows(sha256)
         finally:
             del self._urgency_checks[sha256]
+            self._wake_event.set()
 
     def _is_urgent(self, sha256: str) -> bool:
         return sha256 in self._urgency_checks and self._urgency_checks[sha256]()
 
     async def _remove_dead_rows(self, sha256: str) -> None:
         while True:
-            async with self._job_locks[sha256]:
-                index = self._shards.get_index(sha256)
-                if index is None or not index.holds_dead_rows(self._get_snapshots()):
-                    return
-                if await self._run_next_job(sha256, purge=True):
-                    return
-                # A backfill can take hours, and nothing searches a shard until it ends.
-                if not self._is_complete(index):
-                    index.discard_segments()
-                    return
+            while self._running_jobs[sha256]:
+                await asyncio.sleep(JOB_POLL_INTERVAL_S)
+            index = self._shards.get_index(sha256)
+            if index is None or not index.holds_dead_rows(self._get_snapshots()):
+                return
+            if build := self._plan_build(sha256, purge=True):
+                return await build
+            # A backfill can take hours, and nothing searches a shard until it ends.
+            if not self._is_complete(index):
+                index.discard_segments()
+                return
             await asyncio.sleep(INTERVAL_S)
 
     def _is_complete(self, index: VersionIndex) -> bool:
@@ -106,18 +125,20 @@ class IndexMaintenance:
     def _get_snapshots(self) -> dict[int, RowSnapshot]:
         return {shard: replica.rows for shard, replica in self._shards.replicas.items()}
 
-    async def _run_next_job(self, sha256: str, *, purge: bool = False) -> bool:
-        """Return whether a job ran. An index waits for its backfill, so that it is built only once."""
+    def _plan_build(self, sha256: str, *, purge: bool = False) -> Coroutine[Any, Any, None] | None:
+        """The caller must await the result. An index waits for its backfill, so it is built only once."""
         index = self._shards.get_index(sha256)
-        snapshots = self._get_snapshots()
         if index is None or not (self._is_complete(index) or (purge and self._has_complete_shard(index))):
-            return False
-        job = index.plan_job(snapshots, purge)
-        if job is None:
-            return False
+            return None
+        if (job := index.plan_job(self._get_snapshots(), purge, self._running_jobs[sha256])) is None:
+            return None
+        self._running_jobs[sha256].append(job)
         # The job may wait for a peer or the worker, which must not keep a retired index's files mapped.
-        planner = weakref.ref(index)
-        del index
+        return self._run_job(sha256, weakref.ref(index), job, purge)
+
+    async def _run_job(
+        self, sha256: str, planner: weakref.ref[VersionIndex], job: IndexJob, purge: bool
+    ) -> None:
         try:
             with self._sharing.announce_build(sha256):
                 if purge or not await self._sharing.copy_segment(sha256, job):
@@ -128,8 +149,10 @@ class IndexMaintenance:
             if self._get_open_index(sha256, planner) is not None:
                 raise
         finally:
-            await asyncio.to_thread(job.output_path.unlink, missing_ok=True)
-        return True
+            try:
+                await asyncio.to_thread(job.output_path.unlink, missing_ok=True)
+            finally:
+                self._running_jobs[sha256].remove(job)
 
     def _get_open_index(self, sha256: str, planner: weakref.ref[VersionIndex]) -> VersionIndex | None:
         """Return None once the index is closed, even if a rollback has opened another one for `sha256`."""

@@ -239,7 +239,8 @@ class SearchService:
                 withholds_matched_terms=withholds_terms,
             )
         queue_delay_s = result.queue_delay_s + self._lag_meter.read_lag(read_clock())
-        self._budget.record_queue_delay(queue_delay_s)
+        if request.batch.limits:
+            self._budget.record_queue_delay(queue_delay_s)
         reply = SiteReply(
             0 if record is None else record.active.version,
             hits,

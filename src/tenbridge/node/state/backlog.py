@@ -16,6 +16,13 @@ MAX_BACKLOG_WAIT_S = 15.0
 POLL_INTERVAL_S = 0.005
 # A leader receives a put and sends it to two followers, and the node follows two other leaders' puts.
 BUDGET_BYTES_PER_PUT_BYTE = 5
+# While searches arrive, their exact scans of the vectors in no segment may take this share of a core,
+MAX_TAIL_CORE_SHARE = 0.1
+# and this long each.
+MAX_TAIL_SCAN_S = 0.02
+MIN_SEARCH_RATE = 0.1
+# A build of fewer rows consists mostly of its fixed cost.
+MIN_PACED_TAIL_ROWS = 32_768
 # Seconds in writes per second, summed over threads. One hung write gives 1.
 MIN_DISK_BOUND_RATIO = 0.9
 
@@ -58,7 +65,10 @@ class BacklogLimiter:
         with suppress(TimeoutError):
             async with asyncio.timeout(MAX_BACKLOG_WAIT_S), self._turn_lock:
                 await self._budget.acquire_bytes(BUDGET_BYTES_PER_PUT_BYTE * byte_count, math.inf)
-                while self._reserved_bytes + count_backlog_bytes(self._shards) >= MAX_NODE_BACKLOG_BYTES:
+                while (
+                    self._reserved_bytes + count_backlog_bytes(self._shards) >= MAX_NODE_BACKLOG_BYTES
+                    or self._is_tail_too_long()
+                ):
                     require_leadership()
                     await asyncio.sleep(POLL_INTERVAL_S)
         self._reserved_bytes += byte_count
@@ -66,3 +76,15 @@ class BacklogLimiter:
             yield
         finally:
             self._reserved_bytes -= byte_count
+
+    def _is_tail_too_long(self) -> bool:
+        record, search_rate = self._shards.record, self._budget.estimate_search_rate()
+        if search_rate < MIN_SEARCH_RATE or record is None:
+            return False
+        if (index := self._shards.get_index(record.active.sha256)) is None:
+            return False
+        snapshots = {shard: replica.rows for shard, replica in self._shards.replicas.items()}
+        row_count, scan_s = index.measure_tail(snapshots)
+        return row_count >= MIN_PACED_TAIL_ROWS and scan_s > min(
+            MAX_TAIL_CORE_SHARE / search_rate, MAX_TAIL_SCAN_S
+        )

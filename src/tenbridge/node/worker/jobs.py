@@ -4,11 +4,13 @@ import struct
 
 import msgspec
 
+from tenbridge.index.planning import MAX_RUNNING_MERGES
+
 # Body length, job id.
 JOB_HEADER = struct.Struct("<IQ")
 EMBED_JOB_THREAD_COUNT = 3
-# One for each index slot.
-BUILD_JOB_THREAD_COUNT = 2
+# For each index slot, the job of its tail and its merges.
+BUILD_JOB_THREAD_COUNT = 2 * (1 + MAX_RUNNING_MERGES)
 
 
 class EmbedJob(msgspec.Struct, frozen=True, tag=True):
