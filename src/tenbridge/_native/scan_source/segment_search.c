@@ -150,6 +150,7 @@ static bool select_candidates(const Segment *segment, Probe *probe, float margin
             Candidate candidate = probe->selected[count++] = probe->queue[probe->buckets[bucket]];
             probe->buckets[bucket] = candidate.next;
             __builtin_prefetch(segment->rows + candidate.position);
+            __builtin_prefetch(get_offsets(segment, candidate.list));
         } else if (bucket) {
             bucket--;
         } else {
