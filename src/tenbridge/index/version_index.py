@@ -33,7 +33,9 @@ _WRITE_IDLE_S = 2.0
 _HITS_PER_QUERY_COST = 25
 # Fewer rows lower the k-th score, so more lists are probed. The measured cost follows this power of the share
 # of live rows, and is about the same for one shard as for all.
-_LIVE_SHARE_EXPONENT = -0.75
+_LIVE_SHARE_EXPONENT = -0.4
+# An exact scan of scattered rows costs this many times more per row than one of consecutive rows.
+_SCATTERED_ROW_FACTOR = 3
 # The share of the misses that the recall target allows, which the estimates of a hybrid search may spend.
 _HYBRID_MISS_SHARE = 0.5
 
@@ -322,12 +324,14 @@ class VersionIndex:
         self, chain: _SegmentChain, snapshots: Mapping[int, RowSnapshot], exact: bool
     ) -> tuple[tuple[scan.SegmentView, ...], float, float]:
         """Return the segments to search, or none if an exact scan is cheaper, and `PreparedScan`'s costs."""
-        live_count = stored_count = tail_count = 0
+        row_count = live_count = stored_count = tail_count = 0
         for shard, snapshot in snapshots.items():
+            row_count += snapshot.row_count
             live_count += snapshot.live_count
             stored_count += chain.stored_counts[shard]
             tail_count += snapshot.row_count - chain.stops[shard]
-        exact_seconds = live_count * self._seconds_per_row
+        dead_share = 1 - live_count / max(row_count, 1)
+        exact_seconds = live_count * self._seconds_per_row * (1 + (_SCATTERED_ROW_FACTOR - 1) * dead_share)
         if exact or self._recall_target == 1 or not stored_count or not live_count:
             return (), exact_seconds, exact_seconds
         live_share = live_count / (stored_count + max(tail_count, 0))
