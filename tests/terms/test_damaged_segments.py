@@ -49,6 +49,7 @@ def test_no_damaged_block_changes_a_result(shard, tmp_path, create_damage):
         reads += [
             (native.select_phrase_rows, view.get_segments(), phrase, shard.rows.liveness, ROW_COUNT),
             (native.select_rows, view.get_segments(), ranges, shard.rows.liveness, ROW_COUNT),
+            (native.probe_segments, view.get_segments(), ranges, None),
             (native.probe_ranges, view.get_segments(), ranges, last_rows, ROW_COUNT),
             (scan.search, vectors[0].data, (10,), lexical),
         ]

@@ -57,6 +57,9 @@ def select_phrase_rows(
 ) -> tuple[bytes, int] | None:
     """Like `select_rows`, for the rows whose text contains `term`, and a few others."""
 
+def probe_segments(segments: tuple[memoryview, ...], ranges: bytes, visible_fields: bytes | None, /) -> bytes:
+    """Return one byte per segment: 1 if a row, live or dead, has a key in `ranges`, else 0."""
+
 def probe_ranges(
     segments: tuple[memoryview, ...], ranges: bytes, mask: NDArray[np.uint8], row_count: int, /
 ) -> bytes:

@@ -4,11 +4,11 @@ import re
 import reprlib
 import struct
 from array import array
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import replace
 from enum import IntFlag
 from functools import lru_cache
-from itertools import compress, groupby, pairwise
+from itertools import chain, compress, groupby, pairwise
 
 import msgspec
 import numpy as np
@@ -152,6 +152,18 @@ def select_rows(
     visible_fields = None if released_fields is None else _hash_field_names(released_fields)
     selection = native.select_rows(view.get_segments(), ranges, rows.liveness, rows.row_count, visible_fields)
     return selection and _create_snapshot(rows, *selection)
+
+
+def probe_shards(
+    segments: Mapping[int, Sequence[memoryview]], ranges: bytes, released_fields: frozenset[str] | None
+) -> list[int]:
+    """Return at least the shards in which `select_rows` finds a row. One native call serves all of them."""
+    visible_fields = None if released_fields is None else _hash_field_names(released_fields)
+    flags = native.probe_segments(tuple(chain(*segments.values())), ranges, visible_fields)
+    if not any(flags):
+        return []
+    shards = [shard for shard, contents in segments.items() for _ in contents]
+    return list(dict.fromkeys(compress(shards, flags)))
 
 
 def select_phrase_rows(view: TermView, rows: RowSnapshot, term: Sequence[int]) -> RowSnapshot | None:

@@ -19,6 +19,7 @@ from tenbridge.storage.rows import RowSnapshot
 from tenbridge.terms.conditions import (
     encode_identifier_ranges,
     encode_word_ranges,
+    probe_shards,
     select_phrase_rows,
     select_rows,
 )
@@ -149,10 +150,13 @@ class RowMatcher:
 
     def _narrow_rows(self, snapshots: Snapshots, conditions: Iterable[bytes]) -> Steps[Snapshots]:
         for ranges in conditions:
-            narrowed = {}
-            for shard, rows in snapshots.items():
-                if selected_rows := select_rows(self._views[shard], rows, ranges, self._released_fields):
-                    narrowed[shard] = selected_rows
+            segments, narrowed = {}, {}
+            for shard in snapshots:
+                segments[shard] = self._views[shard].get_segments()
+                yield
+            for shard in probe_shards(segments, ranges, self._released_fields):
+                if rows := select_rows(self._views[shard], snapshots[shard], ranges, self._released_fields):
+                    narrowed[shard] = rows
                 yield
             snapshots = narrowed
         return snapshots
@@ -236,6 +240,9 @@ def _subtract_rows(snapshots: Snapshots, removed: Snapshots) -> Snapshots:
     for shard, rows in snapshots.items():
         if shard not in removed:
             remainder[shard] = rows
+        # NumPy would release the GIL, which costs more than this comparison of the usual case.
+        elif rows.liveness.tobytes() == removed[shard].liveness.tobytes():
+            continue
         elif (liveness := rows.liveness & ~removed[shard].liveness).any():
             live_count = count_set_bits(liveness, 0, rows.row_count)
             remainder[shard] = replace(rows, live_count=live_count, liveness=liveness)

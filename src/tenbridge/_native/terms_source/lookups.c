@@ -5,7 +5,9 @@
 
 static inline bool is_complete(const RowSet *rows) { return (rows->stops_at_first && rows->count) || rows->has_failed; }
 
-static inline bool is_eligible(const RowSet *rows, size_t row) { return row < rows->row_count && rows->mask[row >> 3] >> (row & 7) & 1; }
+static inline bool is_eligible(const RowSet *rows, size_t row) {
+    return row < rows->row_count && (!rows->mask || rows->mask[row >> 3] >> (row & 7) & 1);
+}
 
 /* Returns whether further rows are needed. */
 static inline bool add_row(RowSet *rows, size_t row) {

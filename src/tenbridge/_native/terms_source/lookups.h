@@ -3,7 +3,7 @@
 
 #include "segments.h"
 
-/* Collects the rows below `row_count` that are set in `mask`. Start with `count` and `bitmap` zeroed. */
+/* Collects the rows below `row_count` that are set in `mask`, which may be NULL. Start with `count` and `bitmap` zeroed. */
 typedef struct {
     const uint8_t *mask;
     size_t row_count;

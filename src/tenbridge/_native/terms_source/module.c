@@ -63,6 +63,7 @@ static PyMethodDef methods[] = {
     {"read_resident_part", bind_read_resident_part, METH_VARARGS, NULL},
     {"select_rows", bind_select_rows, METH_VARARGS, NULL},
     {"select_phrase_rows", bind_select_phrase_rows, METH_VARARGS, NULL},
+    {"probe_segments", bind_probe_segments, METH_VARARGS, NULL},
     {"probe_ranges", bind_probe_ranges, METH_VARARGS, NULL},
     {"fold_text", bind_fold_text, METH_VARARGS, NULL},
     {"list_words", bind_list_words, METH_VARARGS, NULL},

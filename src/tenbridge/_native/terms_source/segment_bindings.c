@@ -10,8 +10,8 @@
 
 #define REQUIRE(condition, ...) ((condition) || (PyErr_Format(PyExc_ValueError, __VA_ARGS__), false))
 
-/* Releasing the GIL costs more than a lookup in this many rows, which takes no disk read and few postings. */
-enum { MAX_ROWS_WITH_GIL = 50000, MAX_RANGE_BYTES_WITH_GIL = 2048 };
+/* Below these sizes, a lookup takes less time than getting the GIL back would. A probe stops at its first row. */
+enum { MAX_ROWS_WITH_GIL = 50000, MAX_PROBED_ROWS_WITH_GIL = 1000000, MAX_RANGE_BYTES_WITH_GIL = 2048 };
 
 static bool parse_segment(PyObject *content, Py_ssize_t index, Segment *segment) {
     const Py_buffer *view = PyMemoryView_Check(content) ? PyMemoryView_GET_BUFFER(content) : NULL;
@@ -236,11 +236,15 @@ static PyObject *finish_selection(Lookup *lookup) {
     return finish_lookup(lookup, rows->count ? Py_BuildValue("y#n", rows->bitmap, size, (Py_ssize_t)rows->count) : Py_NewRef(Py_None));
 }
 
-static void add_rows_of_range(Lookup *lookup, size_t index, Span visible_fields) {
+static KeyRange get_range(Span ranges, size_t index) {
     KeyRange range;
-    memcpy(&range, lookup->values.data + index * sizeof range, sizeof range);
+    memcpy(&range, ranges.data + index * sizeof range, sizeof range);
+    return range;
+}
+
+static void add_rows_of_range(Lookup *lookup, size_t index, Span visible_fields) {
     for (Py_ssize_t i = 0; i < PyTuple_GET_SIZE(lookup->contents); i++)
-        add_range_rows(&lookup->rows, &lookup->segments[i], range, visible_fields);
+        add_range_rows(&lookup->rows, &lookup->segments[i], get_range(lookup->values, index), visible_fields);
 }
 
 static PyThreadState *release_gil_if_slow(const Lookup *lookup) {
@@ -268,6 +272,29 @@ PyObject *bind_select_phrase_rows(PyObject *Py_UNUSED(module), PyObject *argumen
         add_phrase_rows(&lookup.rows, &lookup.segments[i], term, term + lookup.values.size / sizeof *term);
     PyEval_RestoreThread(thread);
     return finish_selection(&lookup);
+}
+
+PyObject *bind_probe_segments(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    PyObject *contents;
+    Span ranges, visible_fields;
+    if (!PyArg_ParseTuple(arguments, "O!y#z#", &PyTuple_Type, &contents, &ranges.data, &ranges.size, &visible_fields.data,
+                          &visible_fields.size))
+        return NULL;
+    Segment *segments = parse_segments(contents);
+    if (!segments) return NULL;
+    size_t segment_count = PyTuple_GET_SIZE(contents), row_count = 0;
+    for (size_t i = 0; i < segment_count; i++) row_count += segments[i].footer.stop - segments[i].footer.start;
+    PyObject *result = PyBytes_FromStringAndSize(NULL, segment_count);
+    bool is_slow = ranges.size > MAX_RANGE_BYTES_WITH_GIL || row_count > MAX_PROBED_ROWS_WITH_GIL;
+    PyThreadState *thread = is_slow ? PyEval_SaveThread() : NULL;
+    for (size_t i = 0; result && i < segment_count; i++) {
+        RowSet rows = {.row_count = SIZE_MAX, .stops_at_first = true};
+        for (size_t index = 0; index < ranges.size / sizeof(KeyRange); index++)
+            add_range_rows(&rows, &segments[i], get_range(ranges, index), visible_fields);
+        PyBytes_AS_STRING(result)[i] = rows.count;
+    }
+    if (thread) PyEval_RestoreThread(thread);
+    return finish_read(contents, segments, result);
 }
 
 PyObject *bind_probe_ranges(PyObject *Py_UNUSED(module), PyObject *arguments) {
