@@ -11,6 +11,7 @@ import msgspec
 from tests.faults import disks
 from tests.faults.cluster_file import load_cluster_file
 from tests.faults.conditions import RELEASED_FIELDS
+from tests.faults.demotion import DemotionInjector, RandomDemotionInjector
 from tests.faults.document_workload import WorkloadSize
 from tests.faults.failover import FailoverInjector
 from tests.faults.history import Parameters, Recorder
@@ -54,7 +55,22 @@ def parse_arguments():
     command.add_argument("--nodes-per-site", type=int, default=4)
     command.add_argument("--unprivileged", action="store_true", help="no partitions and no full disks")
     command.add_argument("--slow-disks", action="store_true", help="also delay single processes' fsync calls")
+    command.add_argument(
+        "--demotions",
+        action="store_const",
+        const=RandomDemotionInjector,
+        dest="injector_type",
+        help="also fail a node after another has been absent for long",
+    )
     command.set_defaults(function=run_locally, injector_type=LocalInjector)
+    command = commands.add_parser("demotion", parents=[topology], help="time crashes beside a dead node")
+    command.set_defaults(
+        function=run_locally,
+        injector_type=DemotionInjector,
+        nodes_per_site=3,
+        unprivileged=True,
+        slow_disks=False,
+    )
     command = commands.add_parser(
         "failover", parents=[topology], help="time failovers on a new local cluster"
     )

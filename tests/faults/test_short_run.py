@@ -9,14 +9,16 @@ from pathlib import Path
 
 import pytest
 
+from tests.faults.demotion import FAULT_TYPES
+
 COMMON_OPTIONS = "--duration=45 --shards=2 --nodes-per-site=3 --coordinators=1 --documents=500"
 
 
-def run_harness(output_directory, options):
+def run_harness(output_directory, options, command="run", common_options=COMMON_OPTIONS):
     """Return the figures of a run that has passed."""
-    arguments = f"{COMMON_OPTIONS} {options}".split()
+    arguments = f"{common_options} {options}".split()
     result = subprocess.run(
-        [sys.executable, "-m", "tests.faults", "run", output_directory, *arguments],
+        [sys.executable, "-m", "tests.faults", command, output_directory, *arguments],
         cwd=Path(__file__).parents[2],
         capture_output=True,
         text=True,
@@ -27,6 +29,12 @@ def run_harness(output_directory, options):
 
 def test_guarantees_hold_under_seeded_faults(tmp_path):
     run_harness(tmp_path / "run", "--unprivileged --seed=1 --sites=3")
+
+
+def test_sites_survive_a_second_fault_after_a_demotion(tmp_path):
+    options = "--duration=1 --sites=4 --shards=2 --coordinators=1 --documents=500"
+    figures = run_harness(tmp_path / "run", options, "demotion", common_options="")
+    assert figures["faults"].keys() == set(FAULT_TYPES)
 
 
 @pytest.mark.skipif(
