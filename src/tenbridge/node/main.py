@@ -97,9 +97,12 @@ async def _run_services(
     reloader = Reloader(config_path, config, network, tasks)
     PlacementRecorder(directory, network.get_site(config.site), tasks)
     shards = LocalShards(network, consortium.get_site(config.site), directory, settings.lease_duration_s)
+    budget = BackgroundBudget()
+    # An erasure waits for snapshot transfers.
+    snapshot_timeout_s = min(settings.rollout_timeout_s, settings.erasure_deadline_s)
     for replica in shards.replicas.values():
         replica.log.core.recovery.require_generation(config.min_generation)
-    budget = BackgroundBudget()
+        replica.log.transfers.pace_chunk = budget.create_pacer(snapshot_timeout_s).pace_step
     models = NodeModels(network, consortium, directory / "models", budget)
     verifier = Verifier(consortium.signing_public_key)
     slots = VersionSlots(shards, models, verifier, directory, settings)

@@ -12,7 +12,7 @@ from tenbridge.errors import TenbridgeError
 from tenbridge.replication.core import ReplicaCore
 from tenbridge.replication.messages import ChunkRequest, Position, SnapshotMessage, SnapshotOffer
 from tenbridge.replication.runtime import Runtime
-from tenbridge.replication.snapshots import SnapshotDownload, SnapshotUpload, list_file_sizes
+from tenbridge.replication.snapshots import PaceChunk, SnapshotDownload, SnapshotUpload, list_file_sizes
 from tenbridge.replication.storage import ReplicaStorage
 
 logger = logging.getLogger(__name__)
@@ -21,7 +21,10 @@ _FAILURE_BACKOFF_S = 2.0
 
 
 class SnapshotTransfers:
-    """At most one upload per follower and one download. A failed transfer starts again after a backoff."""
+    """At most one upload per follower and one download. A failed transfer starts again after a backoff.
+
+    The node sets `pace_chunk`. It paces only a learner's snapshot, because writes may wait for a voter's.
+    """
 
     def __init__(self, core: ReplicaCore, storage: ReplicaStorage, directory: Path, runtime: Runtime) -> None:
         self._core = core
@@ -31,8 +34,18 @@ class SnapshotTransfers:
         # The value is None while the snapshot is being created.
         self._uploads: dict[str, SnapshotUpload | None] = {}
         self._download: SnapshotDownload | None = None
+        self.pace_chunk: PaceChunk | None = None
         shutil.rmtree(directory, ignore_errors=True)
         directory.mkdir(exist_ok=True)
+
+    @property
+    def download_fraction(self) -> float | None:
+        """The received share of the snapshot that is being downloaded or installed."""
+        return None if self._download is None else self._download.fraction
+
+    async def _pace_transfer(self, recipient: str, byte_count: int, share: float) -> None:
+        if self.pace_chunk is not None and recipient not in self._core.configuration.participants:
+            await self.pace_chunk(byte_count, share)
 
     def start_uploads(self, now: float) -> None:
         for peer in self._core.log.configuration.replicas:
@@ -52,7 +65,10 @@ class SnapshotTransfers:
         elif self._core.can_install_snapshot(message.term, message.position):
             directory = self._directory / f"download-{message.transfer_id}"
             send = partial(self._runtime.send, sender)
-            self._download = SnapshotDownload(message, directory, send, self._runtime.run_blocking)
+            pace_chunk = partial(self._pace_transfer, self._core.name)
+            self._download = SnapshotDownload(
+                message, directory, send, self._runtime.run_blocking, pace_chunk
+            )
             self._runtime.spawn(self._run_download(self._download, message, directory))
 
     async def _run_upload(self, peer: str) -> None:
@@ -76,7 +92,8 @@ class SnapshotTransfers:
             position: Position = await self._storage.create_snapshot(directory)
             file_sizes = await run_blocking(list_file_sizes, directory)
             offer = SnapshotOffer(core.group, term, transfer_id, position, file_sizes)
-            upload = SnapshotUpload(offer, directory, partial(self._runtime.send, peer), run_blocking)
+            send, pace_chunk = partial(self._runtime.send, peer), partial(self._pace_transfer, peer)
+            upload = SnapshotUpload(offer, directory, send, run_blocking, pace_chunk)
             self._uploads[peer] = upload
             await upload.run(is_needed, report_progress)
         except Exception:

@@ -15,6 +15,8 @@ from tenbridge.limits import TRANSFER_CHUNK_BYTES
 from tenbridge.replication.messages import Chunk, ChunkRequest, Message, SnapshotOffer
 
 RunBlocking = Callable[..., Awaitable[Any]]
+# Waits for the turn of a chunk, given its bytes and its share of the snapshot.
+PaceChunk = Callable[[int, float], Awaitable[None]]
 
 _WINDOW_CHUNKS = 8
 _RETRY_INTERVAL_S = 0.5
@@ -34,24 +36,30 @@ class SnapshotUpload:
         directory: Path,
         send: Callable[[Message], None],
         run_blocking: RunBlocking,
+        pace_chunk: PaceChunk,
     ) -> None:
         self._offer = offer
         self._directory = directory
         self._send = send
         self._run_blocking = run_blocking
+        self._pace_chunk = pace_chunk
         self._requests: asyncio.Queue[ChunkRequest] = asyncio.Queue(_WINDOW_CHUNKS)
+        # While pacing delays these chunks, the follower repeats its requests.
+        self._queued_chunks: set[tuple[str, int]] = set()
 
     def receive_request(self, request: ChunkRequest) -> None:
         if (
             request.transfer_id == self._offer.transfer_id
             and 0 <= request.offset < self._offer.file_sizes.get(request.file_name, 0)
             and not self._requests.full()
+            and (request.file_name, request.offset) not in self._queued_chunks
         ):
+            self._queued_chunks.add((request.file_name, request.offset))
             self._requests.put_nowait(request)
 
     async def run(self, is_needed: Callable[[], bool], report_progress: Callable[[], None]) -> None:
         """Serve requests while `is_needed()`. Only a chunk beyond all earlier ones counts as progress."""
-        offer_time = 0.0
+        offer_time, total_bytes = 0.0, sum(self._offer.file_sizes.values())
         furthest_chunk = ("", 0)
         while is_needed():
             if read_clock() >= offer_time:
@@ -65,7 +73,10 @@ class SnapshotUpload:
             if (request.file_name, request.offset) > furthest_chunk:
                 furthest_chunk = (request.file_name, request.offset)
                 report_progress()
-            self._send(await self._run_blocking(self._read_chunk, request))
+            chunk = await self._run_blocking(self._read_chunk, request)
+            await self._pace_chunk(len(chunk.content), len(chunk.content) / total_bytes)
+            self._queued_chunks.remove((request.file_name, request.offset))
+            self._send(chunk)
 
     def _read_chunk(self, request: ChunkRequest) -> Chunk:
         with (self._directory / request.file_name).open("rb") as file:
@@ -83,13 +94,21 @@ class SnapshotDownload:
         directory: Path,
         send: Callable[[Message], None],
         run_blocking: RunBlocking,
+        pace_chunk: PaceChunk,
     ) -> None:
         self._offer = offer
         self._directory = directory
         self._send = send
         self._run_blocking = run_blocking
+        self._pace_chunk = pace_chunk
+        self._total_bytes = max(sum(offer.file_sizes.values()), 1)
+        self._received_bytes = 0
         self._chunks: asyncio.Queue[Chunk] = asyncio.Queue(2 * _WINDOW_CHUNKS)
         self._is_superseded = False
+
+    @property
+    def fraction(self) -> float:
+        return self._received_bytes / self._total_bytes
 
     def receive_offer(self, offer: SnapshotOffer) -> None:
         if offer.transfer_id != self._offer.transfer_id and offer.position >= self._offer.position:
@@ -123,6 +142,8 @@ class SnapshotDownload:
                 self._write_chunk, chunk
             ):
                 del outstanding[key]
+                self._received_bytes += len(chunk.content)
+                await self._pace_chunk(len(chunk.content), len(chunk.content) / self._total_bytes)
                 progress_time = read_clock()
             if read_clock() - progress_time > _RECEIVE_TIMEOUT_S:
                 raise UnreachableError(f"no valid snapshot chunk arrived for {_RECEIVE_TIMEOUT_S} s")
