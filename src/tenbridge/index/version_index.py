@@ -22,6 +22,7 @@ from tenbridge.index.hybrid import LexicalSearch
 from tenbridge.index.jobs import IndexJob, ShardRange
 from tenbridge.index.planning import SegmentUsage, choose_rebuild, choose_rebuild_level, compute_tail_limit
 from tenbridge.index.segment import Segment, get_segment_path, open_segment
+from tenbridge.index.segment_shards import open_segment_for_shards
 from tenbridge.storage.rows import RowSnapshot
 
 logger = logging.getLogger(__name__)
@@ -136,6 +137,11 @@ class VersionIndex:
         """The number of rows in segments, including those that have died since."""
         return sum(self._chain.stored_counts.values())
 
+    @property
+    def has_outdated_segment(self) -> bool:
+        """Its codebook may reflect dead rows of a shard that is on another node."""
+        return any(segment.header.is_outdated for segment in self._chain.segments)
+
     def discard_newer_segments(self, snapshots: Mapping[int, RowSnapshot]) -> None:
         """Remove the first segment that reflects a write unknown to `snapshots`, and all later ones."""
         segments = takewhile(lambda segment: not _is_newer(segment, snapshots), self._chain.segments)
@@ -248,7 +254,7 @@ class VersionIndex:
         if any(snapshot.row_count < self._chain.stops[shard] for shard, snapshot in snapshots.items()):
             return True
         usages = (_measure_usage(segment, snapshots) for segment in self._chain.segments)
-        return any(usage.live_count < usage.stored_count for usage in usages)
+        return self.has_outdated_segment or any(usage.live_count < usage.stored_count for usage in usages)
 
     def measure_tail(self, snapshots: Mapping[int, RowSnapshot]) -> tuple[int, float]:
         """Return the number of rows in no segment, and the seconds that their scan adds to a query."""
@@ -366,10 +372,10 @@ class VersionIndex:
 
     def _load_segment(self, level: int) -> bool:
         try:
-            segment = open_segment(get_segment_path(self._directory, level))
+            segment = open_segment_for_shards(get_segment_path(self._directory, level), self._shards)
         except FileNotFoundError:
             return False
-        except CorruptionError as error:
+        except (CorruptionError, OSError) as error:
             logger.warning("discarding a segment: %s", error)
             return False
         return self._replace_segments(level, segment)

@@ -109,7 +109,11 @@ class Eraser:
             bool(self._list_snapshots())
             or any(map(_list_other_databases, self._shards.replicas.values()))
             or self.has_replaced_database(marks)
+            or self._has_outdated_segment()
         )
+
+    def _has_outdated_segment(self) -> bool:
+        return any(index.has_outdated_segment for index in self._shards.indexes.values())
 
     async def run_pass(
         self, marks: Mapping[int, ErasureMark]
@@ -135,6 +139,7 @@ class Eraser:
             await self._revoke_readers(changed)
             for target in changed:
                 await self._compact_database(target)
+        if changed or self._has_outdated_segment():
             await self._erase_vectors(changed)
         # These files can hold rows that this node has erased already, or never stored.
         await self._wait_for_removal("snapshot transfers", self._list_snapshots())
