@@ -29,26 +29,24 @@ enum {
     DENSE_LIMIT_GROWTH = 4,
     CALIBRATED_LIMIT = 10,
     /* A partial vector search finds about half of the best rows, and its hit at ESTIMATE_RANK is the bound. */
-    ESTIMATE_LIMIT = 16,
-    ESTIMATE_RANK = 8,
+    ESTIMATE_LIMIT = 12,
+    ESTIMATE_RANK = 5,
 };
 
 /* Rounding to float16 lengthens a unit vector by at most 2^-11. */
 static const float MAX_VECTOR_NORM = 1.001f;
-static const float ESTIMATE_EFFORT = 1.0f / 16;
+static const float ESTIMATE_EFFORT = 1.0f / 32;
 /* Few hits come from far beyond the k-th inner product, so the effort falls with a power of the limit. */
 static const float MAX_EFFORT_EXPONENT = 0.4f, EFFORT_EXPONENT_PER_MISS_SHARE = 16;
 
 /* The constants below decide where time is spent. Costs are in seconds, with cold caches. */
 static const float BYTE_COST = 0.25e-9f, LOOKUP_COST = 80e-9f, VECTOR_COMPONENT_COST = 0.75e-9f;
 /* A vector search costs a power of its limit, and for each hit as much as this many vectors. */
-static const float DENSE_LIMIT_EXPONENT = 0.4f, VECTORS_PER_DENSE_HIT = 24, ESTIMATE_COST_SHARE = 0.3f;
+static const float DENSE_LIMIT_EXPONENT = 0.4f, VECTORS_PER_DENSE_HIT = 24, ESTIMATE_COST_SHARE = 0.2f;
 /* Terms that together can add at most this to a score are looked up only for rows that pass with their vectors. */
 static const float MAX_DEFERRED_SCORE = 0.1f;
 /* With dense lists, terms stay unread if together they can add at most this share of the required score. */
 static const float MAX_UNREAD_SHARE = 0.15f;
-/* During the scan, only rows that would be hits with the hits' mean inner product minus this are scored. */
-static const float EAGER_MARGIN = 0.05f;
 /* The share of a read that a lower bound saves, if it makes a list non-essential. */
 static const float SAVED_READ_SHARE = 0.4f;
 /* A deeper vector search saves all candidates if this share of the hits is within NEAR_SPREADS of the bound. */
@@ -119,18 +117,18 @@ typedef struct {
     bool is_estimate;
 } DensePlan;
 
-/* Plans the next vector search, for at least `min_limit` hits. With 0, the first one may be partial. */
-static DensePlan plan_dense_search(const Search *search, size_t min_limit) {
+/* Plans the next vector search. Unless it `is_required`, the first one is partial. */
+static DensePlan plan_dense_search(const Search *search, bool is_required) {
     const HybridIndex *index = search->index;
     float hit_cost = VECTORS_PER_DENSE_HIT * search->vector_cost + search->terms->present_count * LOOKUP_COST;
-    if (!min_limit && index->miss_share && !has_searched_vectors(search)) {
+    if (!is_required && index->miss_share && !has_searched_vectors(search)) {
         float cost = ESTIMATE_COST_SHARE * index->segment_seconds + index->exact_seconds + ESTIMATE_LIMIT * hit_cost;
         return (DensePlan){ESTIMATE_LIMIT, ESTIMATE_EFFORT, cost, true};
     }
     size_t last_limit = search->is_bound_estimate ? CALIBRATED_LIMIT : search->dense_limit;
     /* An exact scan costs the same for any limit, so it returns as many hits as add little to that. */
     float limit = select_maximum(DENSE_LIMIT_GROWTH * last_limit, index->exact_seconds / hit_cost / DENSE_LIMIT_GROWTH);
-    limit = select_minimum(select_maximum(limit, select_maximum(min_limit, search->min_dense_limit)), MAX_LIMIT);
+    limit = select_minimum(select_maximum(limit, select_maximum(search->ranking->limit, search->min_dense_limit)), MAX_LIMIT);
     float exponent = select_minimum(EFFORT_EXPONENT_PER_MISS_SHARE * index->miss_share, MAX_EFFORT_EXPONENT);
     float full_effort_limit = 2 * select_maximum(search->ranking->limit, CALIBRATED_LIMIT);
     float effort_share = limit > full_effort_limit ? powf(full_effort_limit / limit, exponent) : 1;
@@ -176,7 +174,7 @@ static float estimate_saved_share(const Search *search) {
 /* Runs the next vector search, and returns true, once the work that it might save has reached its cost. So at most a
  * constant factor more is spent than with the best limit in hindsight. */
 static bool lower_costly_bound(Search *search) {
-    DensePlan plan = plan_dense_search(search, 0);
+    DensePlan plan = plan_dense_search(search, false);
     float max_count = (plan.cost - search->avoidable_cost) / search->vector_cost;
     if (search->dense_limit == MAX_LIMIT || count_candidates(search->queue, search->dense_bound) <= max_count) return false;
     float count = count_needed_candidates(search->queue, search->dense_bound, search->index->miss_share);
@@ -185,12 +183,11 @@ static bool lower_costly_bound(Search *search) {
     return true;
 }
 
-/* Returns the least limit of a vector search that the result still needs, or 0. */
-static size_t find_required_limit(const Search *search) {
+static bool requires_dense_search(const Search *search) {
     const Ranking *ranking = search->ranking;
     uint32_t min_score = find_required_score(search, search->dense_bound);
     /* A row without terms ranks after all hits of the vector search, so k of those exclude it too. */
-    if (!min_score && search->dense_limit < ranking->limit) return ranking->limit;
+    if (!min_score && !search->dense_limit) return true;
     /* An estimate can have been lower than the bound that replaced it. */
     if (!search->is_bound_estimate) return min_score < search->skipped_score && search->dense_limit < MAX_LIMIT;
     /* A partial search has missed about as many rows as it has found, so few hits may depend on it. */
@@ -287,7 +284,7 @@ static uint32_t advance_scan(Search *search, TermPart *part, const PartLists *li
     size_t essential_count = count_essential_lists(lists, min_score);
     if (!min_score || count_essential_lists(lists, find_required_score(search, dense_score)) < essential_count)
         search->avoidable_cost += SAVED_READ_SHARE * BYTE_COST * chunk->read_bytes;
-    score_candidates(search->queue, dense_score - EAGER_MARGIN, 4 * search->ranking->limit + MIN_ROUND_SIZE);
+    score_candidates(search->queue, dense_score, 4 * search->ranking->limit + MIN_ROUND_SIZE);
     lower_costly_bound(search);
     if (search->queue->buffer.size > MAX_QUEUE_BYTES) {
         score_candidates(search->queue, search->dense_bound, SIZE_MAX);
@@ -314,9 +311,8 @@ static void score_remaining_rows(Search *search) {
     queue->sample_count = 0, search->avoidable_cost = 0;
     while (check_progress(search, 0)) {
         size_t count = count_needed_candidates(queue, search->dense_bound, search->index->miss_share);
-        size_t limit = find_required_limit(search);
-        if (limit && (!count || scored_count)) {
-            run_dense_search(search, plan_dense_search(search, limit));
+        if ((!count || scored_count) && requires_dense_search(search)) {
+            run_dense_search(search, plan_dense_search(search, true));
         } else if (!count) {
             return;
         } else if (!scored_count || !lower_costly_bound(search)) {

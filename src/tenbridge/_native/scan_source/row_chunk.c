@@ -88,6 +88,12 @@ typedef struct {
     uint32_t min_value; /* For the sum over these lists. It is positive. */
 } Collection;
 
+static inline uint32_t take_sum(uint32_t *sum) {
+    uint32_t value = *sum;
+    *sum = 0;
+    return value;
+}
+
 /* Outputs the rows of the sparse lists in one window that reach the minimum, and clears their sums and levels. */
 __attribute__((always_inline)) static inline size_t collect_postings(RowChunk *chunk, Collection *lists, uint32_t start,
                                                                      uint32_t stop, bool has_levels, size_t count) {
@@ -101,24 +107,26 @@ __attribute__((always_inline)) static inline size_t collect_postings(RowChunk *c
         READ_POSTINGS(*cursor, stop, sums[row & mask] += values[(uint8_t)posting]);
         *summed_end = (Cursor){first, cursor->next}, summed_end += first < cursor->next;
     }
-#define OUTPUT_ROW(row, addend)                                               \
-    do {                                                                      \
-        uint32_t slot = (row) & mask, value = sums[slot] + (addend);          \
-        uint64_t bound = value + (has_levels ? levels[slot] * level_value : 0); \
-        if (has_levels) levels[slot] = 0;                                     \
-        sums[slot] = 0, matches[count] = (Match){row, value};                 \
-        count += bound >= min_value;                                          \
+    /* With levels, few rows pass, so a branch is cheaper than the store. */
+#define OUTPUT_ROW(row, sum)                                                                      \
+    do {                                                                                          \
+        uint32_t value = (sum);                                                                   \
+        if (!has_levels) matches[count] = (Match){row, value}, count += value >= min_value;       \
+        else if (__builtin_expect(value + levels[(row) & mask] * level_value >= min_value, false)) \
+            matches[count++] = (Match){row, value};                                               \
+        if (has_levels) levels[(row) & mask] = 0;                                                 \
     } while (false)
     /* The longest list completes its rows' sums, so it needs no second pass. Damage could repeat its rows. */
     const uint32_t *values = lists->sparse[lists->sparse_count - 1]->scores->values;
     Cursor limited = {cursor->next, cursor->end - cursor->next > stop - start ? cursor->next + (stop - start) : cursor->end};
-    READ_POSTINGS(limited, stop, OUTPUT_ROW(row, values[(uint8_t)posting]));
+    if (summed < summed_end) READ_POSTINGS(limited, stop, OUTPUT_ROW(row, take_sum(&sums[row & mask]) + values[(uint8_t)posting]));
+    else READ_POSTINGS(limited, stop, OUTPUT_ROW(row, values[(uint8_t)posting]));
     cursor->next = limited.next;
     for (cursor = summed; cursor < summed_end; cursor++)
 #pragma GCC unroll 4
         for (const uint32_t *next = cursor->next, *end = cursor->end; next < end; next++) {
             uint32_t row = get_posting_row(*next);
-            OUTPUT_ROW(row, 0);
+            OUTPUT_ROW(row, take_sum(&sums[row & mask]));
         }
     return count;
 }
