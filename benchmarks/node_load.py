@@ -17,6 +17,7 @@ import time
 from collections import Counter
 from contextlib import ExitStack, suppress
 from functools import partial
+from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import NamedTuple
 
@@ -28,7 +29,7 @@ from msgspec.structs import replace
 from benchmarks.api import ClusterApi
 from benchmarks.cluster import LocalCluster
 from benchmarks.corpus import QueryGenerator
-from benchmarks.parallel import create_process_pool
+from benchmarks.parallel import PROCESS_CONTEXT, limit_blas_threads
 from benchmarks.preparation import prepare_cluster, wait_until_settled
 from benchmarks.profiles import STALL_FRACTION, Dataset
 from benchmarks.stalls.scan_meter import STUB_FILE_NAME, map_counter
@@ -62,8 +63,7 @@ LONG_USER_COUNT = 20
 # In a ring of seven zones, two are at the longest distance.
 BACKUP_SHARE = 2 / 7
 TIMEOUT_S = 0.95
-# The time for connecting and for the unmeasured start of a window.
-START_DELAY_S, WARM_UP_S = 1.0, 1.0
+WARM_UP_S = 1.5
 
 _encode = msgspec.msgpack.Encoder().encode
 
@@ -133,14 +133,9 @@ class Exchange:
 
 
 async def send_requests(
-    directory: Path, requests: list[SiteRequest], caller_count: int, window: Window
+    networks: list[Network], requests: list[SiteRequest], window: Window
 ) -> list[tuple[str, float]]:
-    config, consortium = prepare_process(directory / CALLER_CONFIG, GatewayConfig)
-    networks = [Network(config, consortium) for _ in range(caller_count)]
-    for network in networks:
-        await asyncio.gather(*[peer.call(PING_SEARCH, Empty(), 30) for peer in network.get_site(SITE).peers])
     generator, exchanges, due_time = random.Random(window.seed), [], window.start_time - WARM_UP_S
-    await asyncio.sleep(due_time - time.monotonic())
     while due_time < window.end_time:
         # Polling gives arrivals that are finer than the event loop's timers.
         await asyncio.sleep(0)
@@ -151,15 +146,27 @@ async def send_requests(
             exchanges.append(Exchange(network, peers, generator.choice(requests), tie_id, due_time))
             due_time += generator.expovariate(window.rate)
     await asyncio.sleep(TIMEOUT_S)
-    for network in networks:
-        network.close()
     return [(each.outcome, each.latency_s) for each in exchanges if each.due_time >= window.start_time]
 
 
-def run_window(directory: Path, requests: list[SiteRequest], caller_count: int, window: Window) -> list:
-    os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[-CALLER_COUNT // caller_count :])
+def run_load_process(
+    directory: Path, requests: list[SiteRequest], process_count: int, pipe: Connection
+) -> None:
+    """Send an empty list once connected, and then the results of each window that arrives."""
+
+    async def serve_windows() -> None:
+        config, consortium = prepare_process(directory / CALLER_CONFIG, GatewayConfig)
+        networks = [Network(config, consortium) for _ in range(CALLER_COUNT // process_count)]
+        for peer in [peer for network in networks for peer in network.get_site(SITE).peers]:
+            await peer.call(PING_SEARCH, Empty(), 30)
+        pipe.send([])
+        while True:
+            pipe.send(await send_requests(networks, requests, pipe.recv()))
+            gc.collect()
+
+    os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[-process_count:])
     gc.disable()
-    return uvloop.run(send_requests(directory, requests, caller_count, window))
+    uvloop.run(serve_windows())
 
 
 def read_usage(pids: list[int], meter_directory: Path) -> Counter[str]:
@@ -208,6 +215,7 @@ def parse_arguments() -> argparse.Namespace:
         default=[1],
         help="memory that a stub reads for each query instead of the scan; 0 runs the real scan",
     )
+    parser.add_argument("--uneven", action="store_true", help="vary the stub's cost between queries")
     parser.add_argument("--long", action="store_true", help="send searches of the long cost class")
     parser.add_argument("--stall-fraction", type=float, default=STALL_FRACTION)
     parser.add_argument("--duration", type=float, default=5, help="of each window, in seconds")
@@ -243,31 +251,32 @@ def main() -> None:
             arguments.load_processes,
             create_requests(directory, dataset, arguments.long),
         )
-        pool = cleanup.enter_context(create_process_pool(process_count))
-        run_part = partial(run_window, directory, requests, CALLER_COUNT // process_count)
-        # The first window, at a low rate, starts the load processes and takes the nodes' page faults.
-        windows = [
-            (arguments.stub_megabytes[0], 10.0),
-            *itertools.product(arguments.stub_megabytes, arguments.rates),
-        ]
-        for index, (megabytes, rate) in enumerate(windows):
-            stub_bytes[0] = int(megabytes * 2**20)
-            start_time = time.monotonic() + START_DELAY_S + WARM_UP_S
-            end_time = start_time + (arguments.duration if index else 0)
-            parts = [
-                Window(rate / process_count, start_time, end_time, seed) for seed in range(process_count)
-            ]
-            results = pool.map(run_part, parts)
-            time.sleep(max(start_time - time.monotonic(), 0))
+        pipes = []
+        limit_blas_threads()
+        for _ in range(process_count):
+            pipe, child_pipe = PROCESS_CONTEXT.Pipe()
+            process = PROCESS_CONTEXT.Process(
+                target=run_load_process, args=(directory, requests, process_count, child_pipe)
+            )
+            process.start()
+            child_pipe.close()
+            cleanup.callback(process.kill)
+            pipes.append(pipe)
+        for pipe in pipes:
+            pipe.recv()
+        for megabytes, rate in itertools.product(arguments.stub_megabytes, arguments.rates):
+            stub_bytes[0] = int(megabytes * 2**20) * (-1 if arguments.uneven else 1)
+            start_time = time.monotonic() + WARM_UP_S
+            for seed, pipe in enumerate(pipes):
+                pipe.send(Window(rate / process_count, start_time, start_time + arguments.duration, seed))
+            time.sleep(WARM_UP_S)
             start_usage = read_usage(pids, meter_directory)
-            time.sleep(max(end_time - time.monotonic(), 0))
+            time.sleep(start_time + arguments.duration - time.monotonic())
             usage = read_usage(pids, meter_directory) - start_usage
-            if results := [result for part in results for result in part]:
-                print(
-                    f"stub_mb={megabytes:g}",
-                    format_window(rate, arguments.duration, usage, results),
-                    flush=True,
-                )
+            results = [result for pipe in pipes for result in pipe.recv()]
+            print(
+                f"stub_mb={megabytes:g}", format_window(rate, arguments.duration, usage, results), flush=True
+            )
 
 
 if __name__ == "__main__":

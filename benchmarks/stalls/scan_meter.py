@@ -4,6 +4,7 @@ The directory holds two kinds of int64: `stub_bytes`, from the benchmark, and ea
 """
 
 import ctypes
+import math
 import mmap
 import os
 import random
@@ -11,11 +12,15 @@ import re
 import struct
 import sys
 import time
+import zlib
 from functools import cache
 from pathlib import Path
+from statistics import NormalDist
 
 BUFFER_BYTES = 128 << 20
 STUB_FILE_NAME = "stub_bytes"
+# Gives a mean of 1, if a tenth of the queries have k=100.
+LOG_COSTS = NormalDist(-0.66, 0.8)
 
 
 def map_counter(path: Path) -> memoryview:
@@ -32,6 +37,20 @@ def create_hit_block(limits: tuple[int, ...]) -> bytes:
     ]
     queries = [struct.pack("<I", limit) + b"".join(hits[:limit]) for limit in limits]
     return struct.pack("<I", len(limits)) + b"".join(queries)
+
+
+def count_stub_bytes(mean_bytes: int, queries: bytes, limits: tuple[int, ...]) -> int:
+    """A negative `mean_bytes` gives each query a cost of its own, which is the same at every node.
+
+    Like that of hybrid scans of 10M passages, it is log-normal, and five times as high at k=100.
+    """
+    if mean_bytes > 0:
+        return mean_bytes * len(limits)
+    row_bytes, total = len(queries) // len(limits), 0.0
+    for index, limit in enumerate(limits):
+        quantile = 0.005 + 0.99 * zlib.crc32(queries[index * row_bytes : (index + 1) * row_bytes]) / 2**32
+        total += (5 if limit > 10 else 1) * math.exp(LOG_COSTS.inv_cdf(quantile))
+    return int(-mean_bytes * total)
 
 
 def install_meter(directory: Path, cores_per_node: int) -> None:
@@ -58,7 +77,7 @@ def install_meter(directory: Path, cores_per_node: int) -> None:
             if not stub_bytes[0]:
                 return search(scan, queries, limits, *arguments, **keywords)
             # The scan of an identifier's few rows has no segments.
-            remaining_bytes = stub_bytes[0] * len(limits) if scan.segments else 0
+            remaining_bytes = count_stub_bytes(stub_bytes[0], queries, limits) if scan.segments else 0
             while (byte_count := min(remaining_bytes, BUFFER_BYTES)) > 0:
                 offset = random.randint(0, BUFFER_BYTES - byte_count)
                 find_byte(ctypes.addressof(buffer) + offset, 0, byte_count)

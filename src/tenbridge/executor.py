@@ -8,6 +8,7 @@ import heapq
 import itertools
 import math
 import threading
+import time
 from collections.abc import Callable, Generator
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -41,6 +42,7 @@ class Job(Generic[ResultT]):
     """
 
     __slots__ = (
+        "_cpu_time",
         "callback",
         "deadline",
         "expected_s",
@@ -72,9 +74,16 @@ class Job(Generic[ResultT]):
         self.max_wait_s = max_wait_fraction * (deadline - self.submit_time)
         self.expected_s = expected_s
         self.service_s = self.queue_delay_s = 0.0
+        # The job's CPU time. While it runs, that is an offset to its thread's clock, whose id follows.
+        self._cpu_time: tuple[float, int | None] = (0.0, None)
 
     def measure_wait(self, now: float) -> float:
         return max(now - self.submit_time - self.service_s, 0.0)
+
+    def measure_cpu_time(self) -> float:
+        """Any thread may call this. Unlike `service_s`, it excludes page faults and waits for a core."""
+        seconds, clock_id = self._cpu_time
+        return seconds if clock_id is None else seconds + time.clock_gettime(clock_id)
 
     def cancel(self) -> None:
         self.callback = None
@@ -85,14 +94,17 @@ class Job(Generic[ResultT]):
         self.queue_delay_s = self.measure_wait(now)
         if self.queue_delay_s > max_delay_s:
             raise OverloadedError(f"the scan waited for queue_delay_s={self.queue_delay_s:.3g}")
-        while self.callback is not None and now - start_time < TIME_SLICE_S:
-            if now > self.deadline:
-                raise DeadlineExceededError("the scan did not finish before its deadline")
-            try:
+        clock_id = time.pthread_getcpuclockid(threading.get_ident())
+        self._cpu_time = (self._cpu_time[0] - time.clock_gettime(clock_id), clock_id)
+        try:
+            while self.callback is not None and now - start_time < TIME_SLICE_S:
+                if now > self.deadline:
+                    raise DeadlineExceededError("the scan did not finish before its deadline")
                 next(self.steps)
-            finally:
-                step_start_time, now = now, read_clock()
-                self.service_s += now - step_start_time
+                now = read_clock()
+        finally:
+            self.service_s += read_clock() - start_time
+            self._cpu_time = (self.measure_cpu_time(), None)
 
     def deliver_result(self, result: ResultT | Exception) -> None:
         callback, self.callback = self.callback, None

@@ -33,7 +33,7 @@ def test_short_search_is_answered_without_a_thread_or_timer(indexed_shards, monk
     asyncio.run(run_search())
 
 
-def test_scan_beyond_the_time_limit_is_repeated_in_a_thread_without_one(indexed_shards, monkeypatch):
+def test_scan_beyond_its_time_limit_moves_to_the_short_and_then_the_long_threads(indexed_shards, monkeypatch):
     calls, search = [], PreparedScan.search
 
     def search_slowly(scan, queries, limits, lexical=None, time_limit_s=math.inf):
@@ -49,7 +49,7 @@ def test_scan_beyond_the_time_limit_is_repeated_in_a_thread_without_one(indexed_
 
     use_event_loop(monkeypatch)
     asyncio.run(run_search())
-    assert calls == [(True, local.MAX_LOOP_HOLD_S), (False, math.inf)]
+    assert calls == [(True, local.MAX_LOOP_HOLD_S), (False, local.MAX_SHORT_SCAN_S), (False, math.inf)]
 
 
 def test_stall_before_a_short_scan_is_hedged_and_cancelled(indexed_shards, monkeypatch):

@@ -71,6 +71,15 @@ class ShardScan:
         postings = tuple([view.get_scored_postings() for view in views])
         return replace(self, time_limit_s=time_limit_s, postings=postings)
 
+    def divide_shards(self, part_count: int) -> "list[ShardScan]":
+        """Return scans of disjoint shards, whose hits merge to those of this scan."""
+        shards, scan, parts = list(self.snapshots), self.unfiltered_scan, []
+        for index in range(min(part_count, len(shards))):
+            part_scan = scan._replace(shards=scan.shards[index::part_count])
+            snapshots = {shard: self.snapshots[shard] for shard in shards[index::part_count]}
+            parts.append(replace(self, unfiltered_scan=part_scan, snapshots=snapshots, postings=None))
+        return parts
+
     def find_hits(self, batch: QueryBatch) -> Steps[BatchHits]:
         """Raises LimitExceededError beyond the read limit."""
         selection, requested = self.selection, batch.options.selection

@@ -13,10 +13,7 @@ _MAX_SAMPLE_RATIO = 3.0
 
 
 class ScanCosts:
-    """The recent time per query of the scans without a selection, by order of magnitude of k and terms.
-
-    Any thread may use it: a race loses only a sample.
-    """
+    """The recent time per query of the scans without a selection, by order of magnitude of k and terms."""
 
     def __init__(self) -> None:
         self._seconds: dict[int, float] = {}

@@ -1,6 +1,7 @@
 """Searches of the replicas that this node hosts. Short scans run in the event loop, and others in threads."""
 
 import asyncio
+import dataclasses
 import logging
 import math
 import os
@@ -17,7 +18,7 @@ from tenbridge.fanout.state import classify_error
 from tenbridge.index.version_index import InvalidVectorError
 from tenbridge.node.search.costs import LoopBudget, ScanCosts
 from tenbridge.node.search.documents import read_hit_documents, select_documents
-from tenbridge.node.search.merging import join_queries
+from tenbridge.node.search.merging import join_queries, merge_shards
 from tenbridge.node.search.planning import SearchPlan, plan_search
 from tenbridge.node.state.shards import LocalShards
 from tenbridge.node.state.verification import verify_vectors
@@ -41,12 +42,41 @@ MAX_SCAN_THREADS = 16
 MAX_READING_THREADS = 2
 # A part's native scan cannot be interrupted, so this bounds the work that outlives a cancellation.
 MAX_PART_QUERIES = 8
+# A short search that needs longer, and `SLOW_SCAN_FACTOR` times its estimate, restarts in the long threads.
+MAX_SHORT_SCAN_S = 0.05
+# The same while several long threads are idle. Two of them need 0.6 times as long, and a fifth more CPU.
+MAX_UNDIVIDED_SCAN_S = 2 * TIME_SLICE_S
+SLOW_SCAN_FACTOR = 3
+# Each part repeats the vector search.
+MAX_SHARD_PARTS = 4
 # A slower scan sends its snapshot's documents, since a changed hit may leave no time for a repetition.
 MAX_DEFERRING_SCAN_S = 0.25
 # A scan that holds the event loop for this long is abandoned, and repeated in a thread.
 MAX_LOOP_HOLD_S = 0.002
 # The new rows that the event loop indexes for a search: those of a few single puts.
 MAX_LOOP_INDEXED_BYTES = 8 * 1024
+
+
+class LocalAttempt:
+    """A router's callback for `start_search`. It holds an immediate reply, and passes a later one on."""
+
+    __slots__ = ("jobs", "reply", "report")
+
+    def __init__(self) -> None:
+        self.jobs: list[Job[BatchHits]] = []
+        self.reply: ShardReply | None = None
+        self.report: Callable[[ShardReply], None] | None = None
+
+    def __call__(self, reply: ShardReply) -> None:
+        report, self.report = self.report, None
+        if report is None:
+            self.reply = reply
+        else:
+            report(reply)
+
+    def measure_scan_time(self) -> float:
+        """Return the CPU time that the scan has had in threads."""
+        return sum([job.measure_cpu_time() for job in self.jobs])
 
 
 class LocalSearcher:
@@ -86,9 +116,8 @@ class LocalSearcher:
         Every scan of this node starts here.
         """
         plan = self.create_plan(request, ())
-        if plan.scan is not None and (hits := self._scan_in_loop(request.batch, plan, plan.scan)) is not None:
-            self.count_scans(request, plan)
-            report(self.create_reply(plan, hits, 0.0))
+        if (reply := self.scan_in_loop(request, plan, deadline)) is not None:
+            report(reply)
             return _do_nothing
         search = _LocalSearch(self, request, deadline, report)
         search.run_plan(plan, ())
@@ -111,11 +140,13 @@ class LocalSearcher:
             hits = replace(hits, has_lost_data=True)
         return ShardReply(plan.shards, hits, queue_delay_s, plan.failure, plan.needs_lease)
 
-    def _scan_in_loop(self, batch: QueryBatch, plan: SearchPlan, scan: ShardScan) -> BatchHits | None:
+    def scan_in_loop(self, request: ShardRequest, plan: SearchPlan, deadline: float) -> ShardReply | None:
         """Return None if a thread must run the scan. That also handles the errors, which recur there."""
-        start_time = read_clock()
+        batch, scan, start_time = request.batch, plan.scan, read_clock()
         if (
-            not _is_single_step(batch)
+            scan is None
+            or start_time >= deadline
+            or not _is_single_step(batch)
             or _needs_documents(batch, plan.released_fields, MAX_LOOP_HOLD_S)
             or not self._loop_budget.admit_scan(self.costs.estimate_seconds(batch), start_time)
         ):
@@ -131,9 +162,11 @@ class LocalSearcher:
             pass
         duration_s = read_clock() - start_time
         self._loop_budget.charge_scan(duration_s)
-        if hits is not None:
-            self.costs.record_scan(batch, duration_s)
-        return hits
+        if hits is None:
+            return None
+        self.costs.record_scan(batch, duration_s)
+        self.count_scans(request, plan)
+        return self.create_reply(plan, hits, 0.0)
 
 
 class _LocalSearch:
@@ -148,14 +181,16 @@ class _LocalSearch:
         self._request = request
         self._deadline = deadline
         self._report: Callable[[ShardReply], None] | None = report
-        self._operations: list[Job[BatchHits] | asyncio.Task[None]] = []
+        self._confirmation: asyncio.Task[None] | None = None
+        self._jobs: list[Job[BatchHits]] = []
         self._results: dict[int, BatchHits] = {}
         self._queue_delay_s = math.inf
+        self._snapshot_time = 0.0
 
     def run_plan(self, plan: SearchPlan, confirmed_shards: tuple[int, ...]) -> None:
         if plan.unconfirmed_shards:
             confirmation = self._confirm_shards(plan.unconfirmed_shards, confirmed_shards)
-            self._operations = [self._searcher.tasks.spawn(confirmation, "confirm shards for a search")]
+            self._confirmation = self._searcher.tasks.spawn(confirmation, "confirm shards for a search")
         elif plan.scan is None:
             self._send_reply(
                 ShardReply(
@@ -171,47 +206,101 @@ class _LocalSearch:
         self._cancel_operations()
 
     def _plan_again(self, confirmed_shards: tuple[int, ...]) -> None:
-        self.run_plan(self._searcher.create_plan(self._request, confirmed_shards), confirmed_shards)
+        plan = self._searcher.create_plan(self._request, confirmed_shards)
+        if (reply := self._searcher.scan_in_loop(self._request, plan, self._deadline)) is not None:
+            self._send_reply(reply)
+        else:
+            self.run_plan(plan, confirmed_shards)
 
     def _cancel_operations(self) -> None:
-        while self._operations:
-            self._operations.pop().cancel()
+        if self._confirmation is not None:
+            self._confirmation.cancel()
+            self._confirmation = None
+        for job in self._jobs:
+            job.cancel()
 
     async def _confirm_shards(self, shards: tuple[int, ...], confirmed_shards: tuple[int, ...]) -> None:
         replicas = self._searcher.shards.replicas
         try:
-            await asyncio.gather(*[replicas[shard].log.confirm_read() for shard in shards])
+            confirmations = [replicas[shard].log.confirm_read() for shard in shards]
+            await (confirmations[0] if len(shards) == 1 else asyncio.gather(*confirmations))
         except TenbridgeError as error:
             self._send_reply(ShardReply(failure=classify_error(error)))
         else:
+            self._confirmation = None
             self._plan_again(confirmed_shards + shards)
 
     def _submit_scan(self, plan: SearchPlan, scan: ShardScan) -> None:
-        request, batch, costs = self._request, self._request.batch, self._searcher.costs
-        self._searcher.count_scans(request, plan)
-        executor = self._searcher.select_executor(batch)
-        self._operations = []
-        for index, part in enumerate(_divide_batch(batch, scan, costs, executor.thread_count)):
-            steps = _scan_shards(part, scan, costs, read_clock())
-            callback = partial(self._collect_part, plan, index)
-            expected_s = costs.estimate_seconds(part) if _is_single_step(part) else 0.0
-            job = Job(
-                steps, request.calling_site, self._deadline, callback, user=batch.user, expected_s=expected_s
+        searcher, batch = self._searcher, self._request.batch
+        searcher.count_scans(self._request, plan)
+        self._snapshot_time, executor = read_clock(), searcher.select_executor(batch)
+        expected_s = searcher.costs.estimate_seconds(batch) if _is_single_step(batch) else 0.0
+        batches = _divide_batch(batch, scan, expected_s, executor.thread_count)
+        if executor is searcher.executors[CostClass.SHORT]:
+            is_divisible = self._count_shard_parts() > 1
+            if is_divisible and len(batches) == 1 and expected_s > MAX_UNDIVIDED_SCAN_S:
+                self._submit_long_scan(plan, scan)
+                return
+            time_limit_s = MAX_UNDIVIDED_SCAN_S if is_divisible else MAX_SHORT_SCAN_S
+            scan = dataclasses.replace(scan, time_limit_s=max(time_limit_s, SLOW_SCAN_FACTOR * expected_s))
+        parts = [(part, scan, expected_s and searcher.costs.estimate_seconds(part)) for part in batches]
+        self._submit_parts(plan, executor, parts, join_queries)
+
+    def _count_shard_parts(self) -> int:
+        """Only the postings are divided, so a dense search gains nothing."""
+        idle_count = self._searcher.executors[CostClass.LONG].idle_thread_count
+        return max(min(idle_count, MAX_SHARD_PARTS), 1) if self._request.batch.scored_terms else 1
+
+    def _submit_long_scan(self, plan: SearchPlan, scan: ShardScan) -> None:
+        batch, executor = self._request.batch, self._searcher.executors[CostClass.LONG]
+        if len(batch.limits) > MAX_PART_QUERIES:
+            batches = _divide_batch(batch, scan, MAX_SHORT_SCAN_S, executor.thread_count)
+            self._submit_parts(plan, executor, [(part, scan, 0.0) for part in batches], join_queries)
+        else:
+            parts = [(batch, part, 0.0) for part in scan.divide_shards(self._count_shard_parts())]
+            merge_parts = partial(merge_shards, batch, shard_count=self._searcher.shards.shard_count)
+            self._submit_parts(plan, executor, parts, merge_parts)
+
+    def _submit_parts(
+        self,
+        plan: SearchPlan,
+        executor: ScanExecutor,
+        parts: list[tuple[QueryBatch, ShardScan, float]],
+        combine_hits: Callable[[list[BatchHits]], BatchHits],
+    ) -> None:
+        """Replace the search's jobs. A part is some queries, some shards, and their expected time or 0."""
+        self._cancel_operations()
+        self._jobs, self._results, site = [], {}, self._request.calling_site
+        for index, (batch, scan, expected_s) in enumerate(parts):
+            steps = _scan_shards(batch, scan, self._snapshot_time)
+            callback = partial(self._collect_part, plan, combine_hits, index)
+            self._jobs.append(
+                Job(steps, site, self._deadline, callback, user=batch.user, expected_s=expected_s)
             )
-            self._operations.append(job)
-            executor.submit_job(job)
+            executor.submit_job(self._jobs[-1])
+        if isinstance(self._report, LocalAttempt):
+            self._report.jobs += self._jobs
 
     def _collect_part(
-        self, plan: SearchPlan, index: int, result: BatchHits | Exception, delay_s: float
+        self,
+        plan: SearchPlan,
+        combine_hits: Callable[[list[BatchHits]], BatchHits],
+        index: int,
+        result: BatchHits | Exception,
+        delay_s: float,
     ) -> None:
         """A local failure becomes a failed reply, so that another replica answers."""
         # The later parts also wait for the earlier ones, which is not queueing.
         self._queue_delay_s = delay_s = min(self._queue_delay_s, delay_s)
         if isinstance(result, BatchHits):
             self._results[index] = result
-            if len(self._results) == len(self._operations):
-                hits = join_queries([self._results[index] for index in range(len(self._results))])
+            if len(self._results) == len(self._jobs):
+                if _is_single_step(batch := self._request.batch):
+                    self._searcher.costs.record_scan(batch, sum([job.service_s for job in self._jobs]))
+                hits = combine_hits([self._results[index] for index in range(len(self._results))])
                 self._send_reply(self._searcher.create_reply(plan, hits, delay_s))
+        elif isinstance(result, TimeoutError) and plan.scan is not None:
+            self._submit_long_scan(plan, plan.scan)
         elif isinstance(result, InvalidVectorError):
             self._handle_invalid_vector(result)
         elif isinstance(result, TenbridgeError):
@@ -227,7 +316,6 @@ class _LocalSearch:
         else:
             # The row was erased during the scan, whose snapshot lacks any row that has replaced it.
             self._cancel_operations()
-            self._results.clear()
             self._plan_again(())
 
     def _send_reply(self, reply: ShardReply) -> None:
@@ -254,13 +342,13 @@ def _needs_documents(batch: QueryBatch, released_fields: frozenset[str] | None, 
 
 
 def _divide_batch(
-    batch: QueryBatch, scan: ShardScan, costs: ScanCosts, thread_count: int
+    batch: QueryBatch, scan: ShardScan, expected_s: float, thread_count: int
 ) -> list[QueryBatch]:
     """Return parts for several threads, so that a large batch takes no longer than a small one."""
     query_count = len(batch.limits)
     if query_count == 1:
         return [batch]
-    expected_s = max(scan.unfiltered_scan.estimate_seconds(batch.limits), costs.estimate_seconds(batch))
+    expected_s = max(scan.unfiltered_scan.estimate_seconds(batch.limits), expected_s)
     part_count = min(
         math.ceil(expected_s / TIME_SLICE_S),
         # Each part would evaluate the selection again.
@@ -273,15 +361,9 @@ def _divide_batch(
     return [batch.slice_queries(start, stop) for start, stop in pairwise(bounds)]
 
 
-def _scan_shards(
-    batch: QueryBatch, scan: ShardScan, costs: ScanCosts, snapshot_time: float
-) -> Steps[BatchHits]:
-    start_time = read_clock()
+def _scan_shards(batch: QueryBatch, scan: ShardScan, snapshot_time: float) -> Steps[BatchHits]:
     hits = yield from scan.find_hits(batch)
-    now = read_clock()
-    if _is_single_step(batch):
-        costs.record_scan(batch, now - start_time)
-    if not _needs_documents(batch, scan.released_fields, now - snapshot_time):
+    if not _needs_documents(batch, scan.released_fields, read_clock() - snapshot_time):
         return hits
     read_documents = partial(read_hit_documents, scan, scan.released_fields)
     return replace(hits, documents=select_documents(batch, hits, read_documents))

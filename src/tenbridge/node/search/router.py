@@ -10,9 +10,9 @@ from msgspec.structs import replace
 from tenbridge.clock import read_clock
 from tenbridge.config import SiteEntry
 from tenbridge.fanout.driver import FanoutDriver, create_shard_routes
-from tenbridge.fanout.routing import BatchCostMeter, HedgePolicy, Route, Target
-from tenbridge.fanout.state import Attempt, AttemptKind, Subrequest, combine_failures
-from tenbridge.node.search.local import LocalSearcher
+from tenbridge.fanout.routing import HEDGE_FACTOR, BatchCostMeter, HedgePolicy, Route, Target
+from tenbridge.fanout.state import POLL_INTERVAL_S, Attempt, AttemptKind, Subrequest, combine_failures
+from tenbridge.node.search.local import LocalAttempt, LocalSearcher
 from tenbridge.node.search.merging import merge_shards
 from tenbridge.protocol.search import (
     SEARCH_SHARDS,
@@ -37,22 +37,6 @@ class _LocalLink:
     is_connected = True
     last_receive_time = math.inf
     round_trip_s = 0.0
-
-
-class _LocalAttempt:
-    """Holds the reply of a scan that has run in the event loop. Any later one goes to `report`."""
-
-    __slots__ = ("reply", "report")
-
-    def __init__(self) -> None:
-        self.reply: ShardReply | None = None
-        self.report: Callable[[ShardReply], None] | None = None
-
-    def receive_reply(self, reply: ShardReply) -> None:
-        if self.report is None:
-            self.reply = reply
-        else:
-            self.report(reply)
 
 
 class ShardRoutes:
@@ -99,10 +83,8 @@ class ShardRoutes:
         (shards, route), target = self.routes[0], self.local_target
         relative_cost, started_scan = self.compute_relative_cost(request.batch), None
         if len(self.routes) == 1 and request.batch.limits and route.select_target(now) is target:
-            attempt = _LocalAttempt()
-            cancel = self.searcher.start_search(
-                replace(request, shards=shards), deadline, attempt.receive_reply
-            )
+            attempt = LocalAttempt()
+            cancel = self.searcher.start_search(replace(request, shards=shards), deadline, attempt)
             if attempt.reply is not None and attempt.reply.failure is None:
                 route.request_count += 1
                 route.record_reply(target, now, read_clock(), relative_cost)
@@ -129,7 +111,7 @@ class SiteSearch(FanoutDriver[Shards, ShardReply]):
         relative_cost: float,
         deadline: float,
         report: Callable[[ShardReply], None],
-        started_scan: tuple[_LocalAttempt, Callable[[], None]] | None = None,
+        started_scan: tuple[LocalAttempt, Callable[[], None]] | None = None,
     ) -> None:
         self._subrequests = [Subrequest(shards, route) for shards, route in shard_routes]
         super().__init__(routes.network, self._subrequests, relative_cost, deadline)
@@ -137,6 +119,7 @@ class SiteSearch(FanoutDriver[Shards, ShardReply]):
         self._request = request
         self._report = report
         self._started_scan = started_scan
+        self._local_attempt: LocalAttempt | None = None
         self._replies: list[ShardReply] = []
         self._queue_delay_s = 0.0
         self._superseding_record: Signed | None = None
@@ -148,6 +131,7 @@ class SiteSearch(FanoutDriver[Shards, ShardReply]):
 
     def stop_fanout(self) -> None:
         super().stop_fanout()
+        self._local_attempt = None
         if self._deferral_timer is not None:
             self._deferral_timer.cancel()
         while self._document_searches:
@@ -180,14 +164,45 @@ class SiteSearch(FanoutDriver[Shards, ShardReply]):
     ) -> Callable[[], object]:
         if self._started_scan is None:
             self._routes.network.flusher.run_writers()
-            attempt = _LocalAttempt()
-            cancel = self._routes.searcher.start_search(request, self.deadline, attempt.receive_reply)
+            attempt = LocalAttempt()
+            cancel = self._routes.searcher.start_search(request, self.deadline, attempt)
         else:
             (attempt, cancel), self._started_scan = self._started_scan, None
         if attempt.reply is not None:
             return asyncio.get_running_loop().call_soon(report, attempt.reply).cancel
-        attempt.report = report
+        attempt.report, self._local_attempt = report, attempt
         return cancel
+
+    def compute_hedge_delay(self, subrequest: Subrequest[Shards]) -> float:
+        """`send_hedges` adds the time of a costly scan, which is then known."""
+        options = self._request.batch.options
+        is_predictable = not options.exact and options.selection is None
+        return subrequest.route.compute_hedge_delay(1.0 if is_predictable else self._relative_cost)
+
+    def send_hedges(self, now: float) -> None:
+        """A replica would need the same CPU time for a scan, so a hedge can save only the other delays.
+
+        A query costs about the same on all shards, so this node's scan also predicts those of its peers.
+        """
+        routes, batch = self._routes, self._request.batch
+        local_s = 0.0 if self._local_attempt is None else self._local_attempt.measure_scan_time()
+        remote_s = 0.0
+        if not batch.options.exact and batch.options.selection is None:
+            remote_s = local_s or routes.searcher.costs.estimate_seconds(batch)
+        for subrequest in [each for each in self.pending if each.due_time <= now]:
+            attempt = subrequest.open_attempts[-1]
+            target, policy = attempt.target, subrequest.route.policy
+            scan_s = local_s if target is routes.local_target else remote_s
+            late_time = (
+                attempt.send_time + target.link.round_trip_s + policy.min_delay_s + HEDGE_FACTOR * scan_s
+            )
+            if scan_s and late_time > now and target.measure_overdue_time(now) < POLL_INTERVAL_S:
+                subrequest.due_time = min(late_time, now + POLL_INTERVAL_S)
+                if late_time - attempt.send_time > POLL_INTERVAL_S:
+                    # The answer tells a long scan from a stopped node.
+                    target.record_request(now)
+                    target.send_ping()
+        super().send_hedges(now)
 
     def record_reply(self, attempt: Attempt[Shards], reply: ShardReply, now: float) -> None:
         self._queue_delay_s = max(self._queue_delay_s, reply.queue_delay_s)
