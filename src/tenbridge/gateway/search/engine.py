@@ -2,7 +2,7 @@
 
 import asyncio
 import math
-from collections.abc import Awaitable, Callable, Container
+from collections.abc import Awaitable, Callable
 from contextlib import ExitStack
 from functools import lru_cache
 from itertools import zip_longest
@@ -55,6 +55,8 @@ from tenbridge.transport.network import Network
 TARGET_DELAY_FRACTION = 0.05
 # Below `MAX_WAIT_FRACTION`, so that few searches pass the cheap check and fail the later one.
 EARLY_WAIT_FRACTION = 0.15
+# Queries without own hits wait this long for the others' documents, so that one audit block serves a batch.
+SHARED_FETCH_WAIT_S = 0.002
 MAX_ADMITTED_QUERIES = 4_096
 MAX_ADMITTED_EXACT_QUERIES = 256
 MAX_SITE_FILTER_ADMISSIONS = 256
@@ -204,15 +206,20 @@ class SearchEngine:
                 if not query.future.done():
                     query.future.set_exception(error)
             return
+        # A query that is repeated gets another `future`.
+        futures = {index: query.future for index, query in enumerate(queries)}
         if outcome is not None and queries[0].scope.options.defers_documents:
             fetching_indexes, fetch = self._fetcher.start_fetch(outcome, queries[0].deadline + FETCH_MARGIN_S)
             if fetch is not None:
-                _resolve_queries(queries, outcome, fetching_indexes)
+                other_futures = {
+                    index: each for index, each in futures.items() if index not in fetching_indexes
+                }
+                timer = asyncio.get_running_loop().call_later(
+                    SHARED_FETCH_WAIT_S, _resolve_futures, other_futures, outcome
+                )
                 await fetch.finished.wait()
-                # By now, the `future` of another query may belong to its repetition.
-                _resolve_queries(queries, outcome, set(range(len(queries))) - fetching_indexes)
-                return
-        _resolve_queries(queries, outcome)
+                timer.cancel()
+        _resolve_futures(futures, outcome)
 
     async def _search_batch(self, queries: list[Query]) -> Outcome | None:
         dispatch_time, scope, deadline = read_clock(), queries[0].scope, queries[0].deadline
@@ -307,12 +314,10 @@ class SearchEngine:
                 self.batcher.record_queue_delay(queue_delay_s)
 
 
-def _resolve_queries(
-    queries: list[Query], outcome: Outcome | None, skipped_indexes: Container[int] = ()
-) -> None:
-    for index, query in enumerate(queries):
-        if index not in skipped_indexes and not query.future.done():
-            query.future.set_result(None if outcome is None else (outcome, index))
+def _resolve_futures(futures: "dict[int, asyncio.Future[Any]]", outcome: Outcome | None) -> None:
+    for index, future in futures.items():
+        if not future.done():
+            future.set_result(None if outcome is None else (outcome, index))
 
 
 def _create_admission(cost_class: CostClass) -> AdmissionController:
