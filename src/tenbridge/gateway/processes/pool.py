@@ -47,7 +47,7 @@ class ChildProcess:
         self.state = ChildState()
         self.metrics: list[MetricFamily] = []
         self.large_body_bytes = 0
-        self.is_ready = False
+        self.is_ready = self.has_served = False
         self.report_age_s = 0.0
         self._handoff = handoff
         handoff.setblocking(False)
@@ -121,17 +121,20 @@ class ProcessPool:
         self._activate_children([child for child in self.children if child.is_available])
 
     def _activate_children(self, children: list[ChildProcess]) -> None:
-        """Have clients reconnect, so that the open connections are spread over the new set of processes."""
-        previous_children, self.active_children = self.active_children, children
-        if children == previous_children:
+        """After a child's start, have clients reconnect, so that the open connections are spread again.
+
+        A child that was only silent keeps its connections, since the handshakes would add to an overload.
+        """
+        if children != self.active_children:
+            logger.info("serving connections in process_count=%d", 1 + len(children))
+        self.active_children = children
+        if all(child.has_served for child in children):
             return
-        logger.info("serving connections in process_count=%d", 1 + len(children))
-        has_grown = any(child not in previous_children for child in children)
-        if has_grown:
-            self._server.release_connections()
-        for child in previous_children:
-            if has_grown or child not in children:
+        self._server.release_connections()
+        for child in children:
+            if child.has_served:
                 child.channel.notify(RELEASE_CONNECTIONS, Empty())
+            child.has_served = True
 
     async def _run_child(self) -> None:
         if self._is_stopping:
