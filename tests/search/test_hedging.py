@@ -242,3 +242,10 @@ def test_node_that_catches_up_ranks_between_brief_and_long_silence():
     harness.targets["c"].record_request(START)
     assert set(harness.select_names(START + 0.1)) == {"c"}
     assert "c" not in harness.select_names(START + 0.4)
+
+
+def test_one_expensive_query_does_not_exclude_a_node_for_long():
+    harness = Harness()
+    harness.serve_requests(60, dict.fromkeys("abc", 0.002))
+    harness.serve_requests(3, {"a": 1.0, "b": 0.002, "c": 0.002})
+    assert "a" in harness.serve_requests(300, dict.fromkeys("abc", 0.002))

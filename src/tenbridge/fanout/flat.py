@@ -2,6 +2,7 @@
 
 import itertools
 import secrets
+import statistics
 from collections.abc import Callable, Iterable
 from functools import partial
 from typing import Any, Generic
@@ -9,11 +10,15 @@ from typing import Any, Generic
 from tenbridge.clock import read_clock
 from tenbridge.errors import TenbridgeError
 from tenbridge.fanout.driver import FanoutDriver
-from tenbridge.fanout.routing import Route, Target
+from tenbridge.fanout.routing import HEDGE_FACTOR, Route, Target
 from tenbridge.fanout.state import Attempt, AttemptKind, Subrequest
+from tenbridge.loop_lag import TIMER_RESOLUTION_S
 from tenbridge.protocol.method import Method, ReplyT
 from tenbridge.protocol.search import Tie
 from tenbridge.transport.network import Network
+
+# Fewer sites can all be stalled by chance.
+MIN_COMPARED_SITES = 3
 
 # The time at which a hedge is due, the route, and the target and call id of the request and of its backup.
 _FirstCall = tuple[float, Route, Target, int, Target | None, int]
@@ -37,6 +42,8 @@ class FlatFanout(FanoutDriver[str, ReplyT], Generic[ReplyT]):
         self.subrequests: dict[str, Subrequest[str]] = {}
         self.end_times: dict[str, float] = {}
         self._method = method
+        self._calls: dict[str, _FirstCall] = {}
+        self._median_lateness = 0.0
         self._first_attempts: dict[tuple[str, bool], Attempt[str]] = {}
 
     def encode_request(self, site: str, tie: Tie | None) -> bytes:
@@ -71,6 +78,7 @@ class FlatFanout(FanoutDriver[str, ReplyT], Generic[ReplyT]):
                 backup_id = get_peer(backup.name).start_call(method, body, timeout_s, callback)
             due_time = now + round_trip_s + route.compute_hedge_delay(self._relative_cost)
             self.first_calls[site] = (due_time, route, target, call_id, backup, backup_id)
+        self._calls = self.first_calls.copy()
         self.start_fanout(now)
         return backup_count
 
@@ -90,11 +98,31 @@ class FlatFanout(FanoutDriver[str, ReplyT], Generic[ReplyT]):
     def send_hedges(self, now: float) -> None:
         for site in [site for site, call in self.first_calls.items() if call[0] <= now]:
             self._track_site(site)
+        self._median_lateness = self._measure_median_lateness(now) if len(self.subrequests) > 1 else 0.0
         super().send_hedges(now)
+
+    def compute_useful_hedge_time(self, subrequest: Subrequest[str]) -> float:
+        """If most sites are late, the cause is the batch or this process, and a hedge only adds load."""
+        due_time, _, target, *_ = self._calls[subrequest.unit]
+        earliest_time = self.start_time + target.link.round_trip_s
+        return max(
+            earliest_time + HEDGE_FACTOR * self._median_lateness * (due_time - earliest_time),
+            super().compute_useful_hedge_time(subrequest),
+        )
 
     def cancel_pending(self, now: float) -> None:
         self.track_all_sites()
         super().cancel_pending(now)
+
+    def _measure_median_lateness(self, now: float) -> float:
+        """A site's lateness is its service time over its hedge delay. It counts once it is due."""
+        values = []
+        for site, (due_time, _, target, *_) in self._calls.items():
+            if site not in self.first_calls:
+                end_time = self.end_times.get(site) or self.subrequests[site].end_time or now
+                earliest_time = self.start_time + target.link.round_trip_s
+                values.append((end_time - earliest_time) / max(due_time - earliest_time, TIMER_RESOLUTION_S))
+        return statistics.median_low(values) if len(values) >= MIN_COMPARED_SITES else 0.0
 
     def _handle_first_result(self, site: str, is_backup: bool, result: ReplyT | TenbridgeError) -> None:
         if (call := self.first_calls.get(site)) is not None:

@@ -21,6 +21,7 @@ HEDGE_BUDGET_RATIO = 0.25
 MAX_RETURN_BACKOFF = 16
 _ROUTE_SMOOTHING = 0.05
 _TARGET_SMOOTHING = 0.1
+_MAX_SAMPLE_FACTOR = 4
 _AVOIDANCE_DECAY = 0.99
 
 
@@ -180,8 +181,15 @@ class Route:
                 target.record_slow_attempt()
             else:
                 target.return_backoff = 3 * target.return_backoff // 4
-        target.record_service_time(service_time_s)
+        self.record_target_time(target, service_time_s)
         self.record_success(service_time_s, now)
+
+    def record_target_time(self, target: Target, sample_s: float) -> None:
+        """Clipping keeps one expensive query from marking a node as slow."""
+        if sample_s > self.policy.min_delay_s:
+            typical_s = max(self.service_time_s, target.service_time_s)
+            sample_s = min(sample_s, _MAX_SAMPLE_FACTOR * (typical_s + self.policy.min_delay_s))
+        target.record_service_time(sample_s)
 
     def record_success(self, service_time_s: float, now: float) -> None:
         self.last_success_time = now

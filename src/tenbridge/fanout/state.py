@@ -13,6 +13,8 @@ UnitT = TypeVar("UnitT")
 MAX_TARGETS_PER_SUBREQUEST = 5
 # How often a subrequest is examined while no hedge is scheduled for it.
 POLL_INTERVAL_S = 0.02
+# While a hedge would be useless, a target is pinged only after this share of `receive_timeout_s`.
+_PING_DELAY_FRACTION = 1 / 3
 
 # When attempts fail differently, the failure latest in this order is reported.
 _FAILURE_ORDER: tuple[Failure, ...] = (
@@ -153,7 +155,7 @@ class Fanout(Generic[UnitT]):
             subrequest.route.last_success_time = now
         for loser in subrequest.open_attempts:
             if (lower_bound_s := self._measure_service_time(loser, now)) > loser.target.service_time_s:
-                loser.target.record_service_time(lower_bound_s)
+                subrequest.route.record_target_time(loser.target, lower_bound_s)
                 loser.target.record_slow_attempt()
         subrequest.failure = None
         self._end_subrequest(subrequest, now)
@@ -198,14 +200,17 @@ class Fanout(Generic[UnitT]):
             route, policy = subrequest.route, subrequest.route.policy
             subrequest.due_time = now + max(POLL_INTERVAL_S, policy.min_delay_s)
             has_target = self._has_untried_target(subrequest) or subrequest.deferred_targets
+            may_hedge = has_target and subrequest.hedge_count < policy.max_hedges
+            if may_hedge and (useful_time := self.compute_useful_hedge_time(subrequest)) > now:
+                subrequest.due_time, may_hedge = min(subrequest.due_time, useful_time), False
+                if (
+                    now - subrequest.open_attempts[0].send_time
+                    < _PING_DELAY_FRACTION * policy.receive_timeout_s
+                ):
+                    continue
             targets = [attempt.target for attempt in subrequest.open_attempts]
             is_stalled, subrequest.was_late = subrequest.was_late, True
-            if (
-                has_target
-                and subrequest.hedge_count < policy.max_hedges
-                and self._is_later_than_other_targets(subrequest, now)
-                and route.spend_hedge_token(is_stalled)
-            ):
+            if may_hedge and route.spend_hedge_token(is_stalled):
                 subrequest.hedge_count += 1
                 self._add_next_attempts(subrequest, AttemptKind.HEDGE, now)
             elif has_target and all(
@@ -223,15 +228,19 @@ class Fanout(Generic[UnitT]):
             subrequest.failure = combine_failures("timeout", subrequest.failure)
             self._end_subrequest(subrequest, now)
 
-    def _is_later_than_other_targets(self, subrequest: Subrequest[UnitT], now: float) -> bool:
+    def compute_useful_hedge_time(self, subrequest: Subrequest[UnitT]) -> float:
         """If all other targets have recently been as slow, they are overloaded, and a hedge adds to that."""
         other_times_s = [
             target.service_time_s
             for target in subrequest.route.targets
             if target not in subrequest.tried_targets and target.link.is_connected
         ]
-        elapsed_s = self._measure_service_time(subrequest.open_attempts[0], now)
-        return elapsed_s >= HEDGE_FACTOR * min(other_times_s, default=0.0)
+        first, service_time_s = subrequest.open_attempts[0], min(other_times_s, default=0.0)
+        return (
+            first.send_time
+            + first.target.link.round_trip_s
+            + HEDGE_FACTOR * service_time_s * self._relative_cost
+        )
 
     def _measure_service_time(self, attempt: Attempt[UnitT], now: float) -> float:
         return max(now - attempt.send_time - attempt.target.link.round_trip_s, 0.0) / self._relative_cost
