@@ -1,5 +1,7 @@
 """A term segment whose file changes while it is mapped gives the right result or an error."""
 
+import errno
+import os
 import random
 from array import array
 from contextlib import suppress
@@ -13,7 +15,8 @@ from tenbridge.errors import UnavailableError
 from tenbridge.index.hybrid import LexicalSearch
 from tenbridge.index.version_index import VersionIndex
 from tenbridge.protocol.documents import Document
-from tenbridge.terms.conditions import encode_word_ranges
+from tenbridge.terms import segment
+from tenbridge.terms.conditions import encode_bound_range, encode_word_ranges
 from tenbridge.terms.text import hash_term
 from tests.index.support import create_vectors, overwrite_bytes
 from tests.terms.support import TermShard
@@ -27,7 +30,14 @@ def shard(tmp_path):
     shard, generator = TermShard(tmp_path), random.Random(1)
     weights = [1 / (rank + 1) for rank in range(len(WORDS))]
     texts = [" ".join(generator.choices(WORDS, weights, k=8)) for _ in range(ROW_COUNT)]
-    shard.put_documents([Document(str(index), text) for index, text in enumerate(texts)])
+    # The accounts fill the dictionary and the key table. An inflected word and a stop word have exceptions.
+    endings = [f"{generator.choice(['rate', 'rates', 'the'])} {10**9 + index}" for index in range(ROW_COUNT)]
+    shard.put_documents(
+        [
+            Document(str(index), f"{text} {ending}", b'{"n":%d}' % index)
+            for index, (text, ending) in enumerate(zip(texts, endings, strict=True))
+        ]
+    )
     shard.run_jobs()
     return shard
 
@@ -39,7 +49,11 @@ def test_no_damaged_block_changes_a_result(shard, tmp_path, create_damage):
     scan, view = index.prepare_scan({0: shard.rows}, True), shard.terms.get_view()
     last_rows = np.packbits(np.arange(ROW_COUNT) > ROW_COUNT - 20, bitorder="little")
     reads = []
-    for word, other_word in zip(WORDS, reversed(WORDS), strict=True):
+    words = [*WORDS, "rate", "rates", "the", *(str(10**9 + index) for index in range(0, ROW_COUNT, 100))]
+    for low in range(0, ROW_COUNT, 100):
+        ranges = encode_bound_range("n", [("gte", low), ("lt", low + 120)])
+        reads.append((native.select_rows, view.get_segments(), ranges, shard.rows.liveness, ROW_COUNT))
+    for word, other_word in zip(words, reversed(words), strict=True):
         ranges, terms = (
             encode_word_ranges(hash_term(word)),
             LexicalModel(8).parse_query(f"{word} {other_word}"),
@@ -87,3 +101,42 @@ def test_merge_does_not_copy_damage_into_a_valid_file(shard):
         shard.run_jobs(purge=True)
     shard.run_jobs(purge=True)
     assert list(map(shard.find_word, WORDS)) == expected_ids
+
+
+def test_truncation_does_not_clear_the_resident_bitmaps(shard):
+    """A failed read replaces a whole region of the mapping by zeros, and no read of a bitmap is verified."""
+    (path,), (content,) = shard.directory.iterdir(), shard.terms.get_view().get_segments()
+    resident_offset = int.from_bytes(content[-8:], "little")
+    expected_content = bytes(content[resident_offset:])
+    os.truncate(path, 0)
+    with pytest.raises(UnavailableError, match="term segment"):
+        shard.find_word(WORDS[-1])
+    assert bytes(content[resident_offset:]) == expected_content
+
+
+def test_merge_of_several_chunks_survives_a_failed_write(tmp_path, monkeypatch):
+    shard, write_incrementally = TermShard(tmp_path), segment.write_incrementally
+    texts = [" ".join(f"x{row}y{index}," for index in range(2_000)) for row in range(150)]
+    shard.put_documents([Document(str(row), text) for row, text in enumerate(texts)])
+    shard.run_jobs()
+    shard.delete_documents(["0"])
+    paths = list(shard.directory.iterdir())
+
+    def fail_second_write(file, content):
+        if file.tell():
+            raise OSError(errno.ENOSPC, "the disk is full")
+        write_incrementally(file, content)
+
+    with monkeypatch.context() as patch, pytest.raises(OSError, match="disk is full"):
+        patch.setattr(segment, "write_incrementally", fail_second_write)
+        shard.run_jobs(purge=True)
+    assert list(shard.directory.iterdir()) == paths
+    shard.run_jobs(purge=True)
+    assert max(path.stat().st_size for path in paths) > 4 * 1024**2
+    for _ in range(2):
+        assert [shard.find_word(f"x{row}y1999") for row in range(150)] == [
+            set(),
+            *({str(row)} for row in range(1, 150)),
+        ]
+        shard.reopen_terms()
+    assert not shard.terms.get_view().pending_parts

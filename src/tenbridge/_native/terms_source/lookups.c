@@ -9,14 +9,42 @@ static inline bool is_eligible(const RowSet *rows, size_t row) {
     return row < rows->row_count && (!rows->mask || rows->mask[row >> 3] >> (row & 7) & 1);
 }
 
-/* Returns whether further rows are needed. */
-static inline bool add_row(RowSet *rows, size_t row) {
+static bool add_first_row(RowSet *rows, size_t row) {
     if (!is_eligible(rows, row)) return true;
     if (rows->stops_at_first) return rows->count = 1, false;
-    if (!rows->bitmap && !(rows->bitmap = calloc(measure_row_bitmap(rows->row_count), 1))) return rows->has_failed = true, false;
-    rows->count += !(rows->bitmap[row >> 3] >> (row & 7) & 1);
-    rows->bitmap[row >> 3] |= 1 << (row & 7);
+    if (!(rows->bitmap = calloc(measure_row_bitmap(rows->row_count), 1))) return rows->has_failed = true, false;
+    rows->bitmap[row / 64] |= UINT64_C(1) << row % 64;
     return true;
+}
+
+/* Returns whether further rows are needed. */
+static inline bool add_row(RowSet *rows, size_t row) {
+    if (!rows->bitmap) return add_first_row(rows, row);
+    if (row < rows->row_count) rows->bitmap[row / 64] |= UINT64_C(1) << row % 64;
+    return true;
+}
+
+/* Like `add_row`, for `first_row` plus the index of each bit. */
+static inline bool add_rows(RowSet *rows, size_t first_row, uint64_t bits) {
+    for (; bits && !rows->bitmap; bits &= bits - 1)
+        if (!add_first_row(rows, first_row + __builtin_ctzll(bits))) return false;
+    if (!bits || first_row >= rows->row_count) return true;
+    rows->bitmap[first_row / 64] |= bits << first_row % 64;
+    rows->bitmap[first_row / 64 + 1] |= bits >> 1 >> (63 - first_row % 64);
+    return true;
+}
+
+void finish_row_set(RowSet *rows) {
+    if (!rows->bitmap) return;
+    size_t last = rows->row_count / 64, mask_size = (rows->row_count + 7) / 8;
+    rows->bitmap[last] &= (UINT64_C(1) << rows->row_count % 64) - 1, rows->bitmap[last + 1] = 0;
+    for (size_t index = 0; index <= last; index++) {
+        uint64_t mask = 0;
+        if (!rows->bitmap[index]) continue;
+        if (index < last) memcpy(&mask, rows->mask + 8 * index, 8);
+        else memcpy(&mask, rows->mask + 8 * index, mask_size - 8 * index);
+        rows->count += __builtin_popcountll(rows->bitmap[index] &= mask);
+    }
 }
 
 static inline void verify_read(Segment *segment, const void *start, const void *stop) {
@@ -71,17 +99,24 @@ static TermList find_list(Segment *segment, uint64_t hash) {
 /* Adds the rows that are in exactly one of the term's list and `exceptions`. */
 static void add_term_rows(RowSet *rows, Segment *segment, uint64_t hash, PostingReader exceptions) {
     const uint8_t *start = exceptions.next;
-    ListReader reader = open_list_reader(&segment->scored, find_list(segment, hash));
+    const TermList list = find_list(segment, hash);
+    size_t first_row = segment->footer.start, row_count = segment->footer.stop - first_row, index = 0;
     bool has_exception = read_posting(&exceptions), is_open = true;
-    for (uint32_t posting; is_open && read_scored_posting(&reader, false, &posting);) {
-        size_t row = (size_t)segment->footer.start + (posting >> IMPACT_BITS);
+    for (size_t offset = 0; list.bitmap && is_open && offset < row_count; offset += 64) {
+        uint64_t bits = list.bitmap[offset / 64];
+        for (; has_exception && exceptions.row < first_row + offset + 64; has_exception = read_posting(&exceptions))
+            bits ^= UINT64_C(1) << (exceptions.row - first_row) % 64;
+        is_open = add_rows(rows, first_row + offset, bits);
+    }
+    while (list.postings && is_open && index < list.count) {
+        size_t row = first_row + (list.postings[index++] >> IMPACT_BITS);
         for (; has_exception && exceptions.row < row; has_exception = read_posting(&exceptions)) add_row(rows, exceptions.row);
         if (has_exception && exceptions.row == row) has_exception = read_posting(&exceptions);
         else is_open = add_row(rows, row);
     }
     for (; is_open && has_exception; has_exception = read_posting(&exceptions)) is_open = add_row(rows, exceptions.row);
     if (start) verify_read(segment, start, exceptions.next);
-    if (reader.list.postings) verify_read(segment, reader.list.postings, reader.list.postings + reader.index);
+    if (list.postings) verify_read(segment, list.postings, list.postings + index);
 }
 
 void add_range_rows(RowSet *rows, Segment *segment, KeyRange range, Span visible_fields) {

@@ -7,13 +7,16 @@
 typedef struct {
     const uint8_t *mask;
     size_t row_count;
-    bool stops_at_first; /* Sets only `count`, to at most 1. */
+    bool stops_at_first; /* Sets only `count`, to at most 1. Otherwise, `finish_row_set` sets it. */
     size_t count;
-    uint8_t *bitmap; /* From calloc, after the first row. It has `measure_row_bitmap(row_count)` bytes. */
+    uint64_t *bitmap; /* From calloc, after the first row. It has `measure_row_bitmap(row_count)` bytes. */
     bool has_failed; /* Out of memory */
 } RowSet;
 
-static inline size_t measure_row_bitmap(size_t row_count) { return round_up((row_count + 7) / 8 + 1, 8); }
+static inline size_t measure_row_bitmap(size_t row_count) { return (row_count / 64 + 2) * sizeof(uint64_t); }
+
+/* Until this call, `bitmap` may also have rows that are not in `mask`, which is not NULL. */
+void finish_row_set(RowSet *rows);
 
 /* Adds the rows with a key in `range`. A range of words is the one word `low`. `visible_fields` holds the hashes of
  * the names of the metadata fields whose identifiers count. Its `data` is NULL if all do. */

@@ -138,19 +138,28 @@ uint64_t build_scored_postings(Output *output, uint32_t start, uint32_t stop, Bu
     return finish_section(&writer);
 }
 
+static inline uint32_t *append_live_posting(uint32_t *restrict output, const ScoredPostings *restrict part, uint32_t posting,
+                                            uint32_t start, const uint8_t *restrict liveness) {
+    size_t row = (size_t)part->footer.start + (posting >> IMPACT_BITS);
+    if (row >= part->footer.stop) return output;
+    *output = posting + ((part->footer.start - start) << IMPACT_BITS);
+    return output + (liveness[row >> 3] >> (row & 7) & 1);
+}
+
 static void append_live_postings(Buffer *buffer, const ScoredPostings *part, const TermEntry *entry, uint32_t start,
                                  const uint8_t *liveness) {
     TermList list = open_short_list(part, entry);
     /* The size of a dense list is a quarter of its count. */
     if (list.count >= MIN_LONG_LIST_COUNT / sizeof(uint32_t)) find_long_list(part, entry->hash, &list);
     if (!reserve_bytes(buffer, (list.count + 1) * sizeof(uint32_t))) return;
-    uint32_t *output = (uint32_t *)(buffer->data + buffer->size), first_row = part->footer.start, stop = part->footer.stop;
-    uint32_t shift = (first_row - start) << IMPACT_BITS, posting;
-    for (ListReader reader = open_list_reader(part, list); read_scored_posting(&reader, true, &posting);) {
-        size_t row = (size_t)first_row + (posting >> IMPACT_BITS);
-        if (row >= stop) break;
-        *output = posting + shift;
-        output += liveness[row >> 3] >> (row & 7) & 1;
+    uint32_t *output = (uint32_t *)(buffer->data + buffer->size), row_count = part->footer.stop - part->footer.start;
+    if (list.bitmap) {
+        for (size_t offset = 0, index = 0; offset < row_count; offset += 64)
+            for (uint64_t bits = list.bitmap[offset / 64]; bits && index < list.count; bits &= bits - 1)
+                output = append_live_posting(output, part, (offset + __builtin_ctzll(bits)) << IMPACT_BITS | list.codes[index++], start, liveness);
+    } else {
+        for (size_t index = 0; index < list.count; index++)
+            output = append_live_posting(output, part, list.postings[index], start, liveness);
     }
     buffer->size = (uint8_t *)output - buffer->data;
 }

@@ -4,31 +4,6 @@
 #include "output.h"
 #include "scored_text.h"
 
-/* Yields a list's postings in ascending order, whatever its form. */
-typedef struct {
-    TermList list;
-    size_t index, word_index, word_count;
-    uint64_t bits;
-} ListReader;
-
-static inline ListReader open_list_reader(const ScoredPostings *scored, TermList list) {
-    return (ListReader){.list = list, .word_count = measure_bitmap(scored->footer.stop - scored->footer.start) / 8};
-}
-
-/* Returns false at the end. Without `has_code`, the impact codes of a dense list are not read. */
-static inline bool read_scored_posting(ListReader *reader, bool has_code, uint32_t *posting) {
-    if (reader->index == reader->list.count) return false;
-    if (!reader->list.bitmap) return *posting = reader->list.postings[reader->index++], true;
-    while (!reader->bits) {
-        if (reader->word_index == reader->word_count) return false;
-        reader->bits = reader->list.bitmap[reader->word_index++];
-    }
-    *posting = (uint32_t)(64 * (reader->word_index - 1) + __builtin_ctzll(reader->bits)) << IMPACT_BITS |
-               (has_code ? reader->list.codes[reader->index] : 0);
-    reader->bits &= reader->bits - 1, reader->index++;
-    return true;
-}
-
 /* Appends the Occurrences of a text's `terms`. Call it in ascending order of `row_offset`. */
 void add_scored_terms(Buffer *occurrences, const TextTerms *terms, uint32_t row_offset);
 

@@ -233,7 +233,7 @@ static PyObject *finish_selection(Lookup *lookup) {
     const RowSet *rows = &lookup->rows;
     if (rows->has_failed) return finish_lookup(lookup, PyErr_NoMemory());
     Py_ssize_t size = measure_row_bitmap(rows->row_count);
-    return finish_lookup(lookup, rows->count ? Py_BuildValue("y#n", rows->bitmap, size, (Py_ssize_t)rows->count) : Py_NewRef(Py_None));
+    return finish_lookup(lookup, rows->count ? Py_BuildValue("y#n", (const char *)rows->bitmap, size, (Py_ssize_t)rows->count) : Py_NewRef(Py_None));
 }
 
 static KeyRange get_range(Span ranges, size_t index) {
@@ -257,6 +257,7 @@ PyObject *bind_select_rows(PyObject *Py_UNUSED(module), PyObject *arguments) {
     if (!start_lookup(arguments, &lookup, &visible_fields)) return NULL;
     PyThreadState *thread = release_gil_if_slow(&lookup);
     for (size_t index = 0; index < lookup.values.size / sizeof(KeyRange); index++) add_rows_of_range(&lookup, index, visible_fields);
+    finish_row_set(&lookup.rows);
     if (thread) PyEval_RestoreThread(thread);
     return finish_selection(&lookup);
 }
@@ -270,6 +271,7 @@ PyObject *bind_select_phrase_rows(PyObject *Py_UNUSED(module), PyObject *argumen
     PyThreadState *thread = PyEval_SaveThread();
     for (Py_ssize_t i = 0; i < PyTuple_GET_SIZE(lookup.contents); i++)
         add_phrase_rows(&lookup.rows, &lookup.segments[i], term, term + lookup.values.size / sizeof *term);
+    finish_row_set(&lookup.rows);
     PyEval_RestoreThread(thread);
     return finish_selection(&lookup);
 }

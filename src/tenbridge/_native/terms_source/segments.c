@@ -3,7 +3,7 @@
 #include "metadata_keys.h"
 #include "occurrences.h"
 
-_Static_assert(sizeof(SegmentFooter) >= KEY_TABLE_SLACK, "the footer is the slack of the key table");
+_Static_assert(sizeof(SegmentFooter) >= KEY_TABLE_SLACK && sizeof(SegmentFooter) >= SEQUENCE_SLACK, "the footer is the slack");
 
 bool open_segment(Segment *segment, const void *content, size_t size) {
     if (size < sizeof(SegmentFooter) || ((uintptr_t)content | size) % _Alignof(SegmentFooter)) return false;

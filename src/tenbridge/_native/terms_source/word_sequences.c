@@ -83,11 +83,36 @@ static inline bool may_continue_reading(Sequence *sequence, const uint8_t *word,
     return true;
 }
 
+typedef uint8_t Bytes __attribute__((vector_size(16), aligned(1)));
+_Static_assert(sizeof(Bytes) + 2 <= SEQUENCE_SLACK, "has_adjacent_codes reads beyond a sequence");
+
+/* Has no branch per word, and rejects most rows. The bytes after the sequence can only make it accept one. */
+static inline bool has_adjacent_codes(const Sequence *sequence, Fingerprint first, Fingerprint second) {
+    Bytes matches = {0};
+    for (const uint8_t *next = sequence->start; next < sequence->end; next += sizeof(Bytes)) {
+        Bytes current = *(const Bytes *)next, following = *(const Bytes *)(next + 1), third = *(const Bytes *)(next + 2);
+        matches |= (Bytes)((current == first.code) &
+                           ((following == second.code) | ((following == first.extension) & (third == second.code))));
+    }
+    uint64_t halves[2];
+    memcpy(halves, &matches, sizeof halves);
+    return halves[0] | halves[1];
+}
+
+/* [value, stop) are the steps after the word `first`. */
+static inline bool may_have_pair(const Sequence *sequence, Fingerprint first, const uint64_t *value, const uint64_t *stop) {
+    if (value == stop) return true;
+    for (const uint64_t *step_stop = find_step_stop(value, stop); value < step_stop; value++)
+        if (*value >= MARKER_COUNT && has_adjacent_codes(sequence, first, compute_fingerprint(*value, sequence->row))) return true;
+    return false;
+}
+
 static bool may_contain_reading(Sequence *sequence, const uint64_t *first, const uint64_t *stop) {
     if (first == stop) return true;
     for (const uint64_t *value = first, *step_stop = find_step_stop(first, stop); value < step_stop; value++) {
         if (*value < MARKER_COUNT) continue;
         Fingerprint fingerprint = compute_fingerprint(*value, sequence->row);
+        if (!may_have_pair(sequence, fingerprint, step_stop, stop)) continue;
         for (const uint8_t *word = sequence->start; (word = memchr(word, fingerprint.code, sequence->end - word)); word++)
             if (may_continue_reading(sequence, word, step_stop, stop) && may_be_word(sequence, word, fingerprint)) return true;
     }

@@ -14,7 +14,8 @@
 #include "output.h"
 #include "words.h"
 
-enum { SEQUENCE_INTERVAL = 32 };
+/* A search may load up to SEQUENCE_SLACK bytes after a sequence. */
+enum { SEQUENCE_INTERVAL = 32, SEQUENCE_SLACK = 32 };
 
 typedef struct {
     const uint8_t *fingerprints, *end;
