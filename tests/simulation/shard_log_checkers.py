@@ -1,7 +1,10 @@
 """One checker per guarantee of the shard log. They see only what clients, state machines and disks see."""
 
 from bisect import bisect_left
+from itertools import chain
 from typing import NamedTuple
+
+from tenbridge.protocol.configuration import find_configuration
 
 
 class GuaranteeViolationError(Exception):
@@ -58,7 +61,15 @@ class History:
         """At its acknowledgement an entry is on the disks of a majority of the voters, counting lost ones."""
         entry = self.entries[index - 1]
         holders = [node.name for node in nodes if node.has_lost_data or node.disk.contains(index, entry)]
-        if len(set(holders).intersection(configuration.voters)) <= len(configuration.voters) // 2:
+
+        def has_majority(voters):
+            return len(set(holders).intersection(voters)) > len(voters) // 2
+
+        # A deposed leader acknowledges a barrier by timeout, when the replicas may have moved.
+        later_configurations = filter(
+            None, (find_configuration(each.payload) for each in self.entries[index:])
+        )
+        if not any(has_majority(each.voters) for each in chain([configuration], later_configurations)):
             raise GuaranteeViolationError("durability", f"index={index} is only on the disks of {holders}")
 
     def check_configuration(self, name, configuration, expected):

@@ -114,6 +114,11 @@ def count_empty_learners_as_lost(monkeypatch):
         )
 
     monkeypatch.setattr(RecoveryExchange, "_has_lost_quorum", has_lost_quorum)
+    count_losses_of_one_round(monkeypatch)
+
+
+def count_losses_of_one_round(monkeypatch):
+    monkeypatch.setattr(RecoveryExchange, "_must_confirm_losses", lambda self, reports: False)
 
 
 def await_outdated_learners(monkeypatch):
@@ -205,6 +210,7 @@ MUTATIONS = (
     grant_leases_to_learners,
     trust_empty_participants,
     count_empty_learners_as_lost,
+    count_losses_of_one_round,
     await_outdated_learners,
     ignore_snapshot_configuration,
     keep_truncated_configuration,

@@ -6,7 +6,7 @@ import pytest
 
 from tenbridge.errors import InvalidRequestError
 from tenbridge.protocol.configuration import ReplicaState
-from tenbridge.replication.messages import Append, Probe
+from tenbridge.replication.messages import Append, Probe, RecoveryReply
 from tests.simulation import shard_log_generations
 from tests.simulation import shard_log_membership_mutations as mutations
 from tests.simulation import test_shard_log_lease_changes as lease_changes
@@ -161,6 +161,35 @@ def run_rollback_beside_an_erased_former_voter():
 def run_addition_of_two_empty_learners():
     cluster, *_ = start_cluster(spare_count=2)
     move_replicas(cluster, "abc", observers="de")
+    check_single_generation(cluster)
+
+
+def run_delayed_reply_of_an_empty_learner():
+    """A damaged voter gets that reply after the learner has caught up and become a participant."""
+    cluster, _, damaged, _, learner = start_cluster(spare_count=1)
+    change_members(cluster, "abcd")
+    cluster.run_until(lambda: learner.name in get_configuration(cluster).learners)
+    delayed_replies = []
+
+    def delay_replies(sender, recipient, message):
+        if type(message) is not RecoveryReply or recipient != damaged.name:
+            return True
+        if sender == learner.name and message.has_lost_entries:
+            delayed_replies.append(message)
+        return False
+
+    create_replica(learner)
+    learner.write_delay_s = 0.3
+    cluster.run_until(lambda: learner.core.recovery.is_complete, step_s=0.001)
+    cluster.filter_message = delay_replies
+    damaged.replace_disk(Disk())
+    damaged.start()
+    cluster.run_until(lambda: learner.name in get_configuration(cluster).staging)
+    damaged.deliver_event(damaged.receive_messages, learner.name, delayed_replies)
+    cluster.filter_message = lambda sender, recipient, _: (sender, recipient) != (learner.name, damaged.name)
+    cluster.run_for(0.5)
+    cluster.filter_message = None
+    cluster.run_until(lambda: has_reached_target(cluster), timeout_s=30)
     check_single_generation(cluster)
 
 
@@ -335,6 +364,7 @@ def run_stop_notice_from_before_two_changes():
         (run_delete_that_a_learner_misses, mutations.grant_leases_to_learners, "barrier"),
         (run_rollback_beside_an_erased_former_voter, mutations.trust_empty_participants, LOSS),
         (run_addition_of_two_empty_learners, mutations.count_empty_learners_as_lost, "single_generation"),
+        (run_delayed_reply_of_an_empty_learner, mutations.count_losses_of_one_round, "single_generation"),
         (run_restart_beside_an_outdated_learner, mutations.await_outdated_learners, "progress"),
         (run_snapshot_after_a_demotion, mutations.ignore_snapshot_configuration, "configuration"),
         (run_truncation_of_a_demotion, mutations.keep_truncated_configuration, "configuration"),

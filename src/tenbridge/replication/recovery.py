@@ -1,6 +1,6 @@
 """The recovery exchange, which makes a restart safe although the disk may be old or empty."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 
 from tenbridge.protocol.configuration import Configuration
 from tenbridge.protocol.generations import get_first_term, get_generation
@@ -68,6 +68,7 @@ class RecoveryExchange:
         self._clock_generation = clock_generation
         self._min_generation = 0
         self._is_loss_declared = False
+        self._earlier_losses: set[str] = set()
         self._retry_s = timing.initial_retry_s
         self._silent_peer_deadline = now + timing.election_timeout_s
         self._has_silent_peer = False
@@ -155,6 +156,9 @@ class RecoveryExchange:
         if self._missing_peers and not self._can_omit_peers(own):
             return False
         self.outdated_peers, self.is_outdated = [], False
+        if self._must_confirm_losses(reports):
+            self._start_round()
+            return False
         self._choose_term(reports)
         self._commit_floor = max(
             [self._commit_floor, *(each.commit_position for each in self._replies.values())]
@@ -243,9 +247,23 @@ class RecoveryExchange:
         self.outdated_peers, self.is_outdated = peers, self._name in names
         return True
 
-    def _has_lost_quorum(self, lost_names: Sequence[str]) -> bool:
+    def _has_lost_quorum(self, lost_names: Iterable[str]) -> bool:
         lost_count = len(set(lost_names).intersection(self.configuration.participants))
         return lost_count >= self.configuration.min_quorum_size
+
+    def _must_confirm_losses(self, reports: Reports) -> bool:
+        """Replies are of different times, so a quorum counts as lost only if it is in two rounds in a row.
+
+        A learner that was empty at its reply may have caught up and become a participant since.
+        """
+        lost_names, earlier_losses = _list_lost_replicas(reports), self._earlier_losses
+        self._earlier_losses = set(lost_names).intersection(self.configuration.participants)
+        return (
+            self._name in lost_names
+            and any(report.last_term for report in reports.values())
+            and self._has_lost_quorum(lost_names)
+            and not self._has_lost_quorum(earlier_losses.intersection(lost_names))
+        )
 
     def _must_start_generation(self, reports: Reports) -> bool:
         lost_names = _list_lost_replicas(reports)
