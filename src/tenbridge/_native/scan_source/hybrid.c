@@ -47,6 +47,8 @@ static const float DENSE_LIMIT_EXPONENT = 0.4f, VECTORS_PER_DENSE_HIT = 24, ESTI
 static const float MAX_DEFERRED_SCORE = 0.1f;
 /* With dense lists, terms stay unread if together they can add at most this share of the required score. */
 static const float MAX_UNREAD_SHARE = 0.15f;
+/* Refining a match costs as much as one pass over the levels of this many rows. */
+static const float ROWS_PER_MATCH = 200;
 /* The share of a read that a lower bound saves, if it makes a list non-essential. */
 static const float SAVED_READ_SHARE = 0.4f;
 /* A deeper vector search saves all candidates if this share of the hits is within NEAR_SPREADS of the bound. */
@@ -224,12 +226,20 @@ static size_t count_essential_lists(const PartLists *lists, float min_score) {
     return rank;
 }
 
-/* If a dense list is essential, its rows are too many to refine one by one, so all lists that matter are read. */
-static size_t count_read_lists(const PartLists *lists, uint32_t min_score) {
-    size_t count = count_essential_lists(lists, min_score);
-    bool has_bitmap = false;
-    for (size_t rank = 0; rank < count; rank++) has_bitmap |= lists->lists[rank]->stored.bitmap != NULL;
-    return has_bitmap ? count_essential_lists(lists, MAX_UNREAD_SHARE * min_score) : count;
+/* Returns how many lists `bound_lists` should read, or 0 if the essential ones have so few rows that refining those
+ * costs less. */
+static size_t count_bounded_lists(const RowChunk *chunk, const PartLists *lists, size_t essential_count) {
+    uint32_t min_score = chunk->min_value >> SCORE_SHIFT;
+    size_t count = count_essential_lists(lists, MAX_UNREAD_SHARE * min_score), posting_count = 0, bitmap_count = 0;
+    for (size_t rank = 0; rank < count; rank++) {
+        const TermList *list = &lists->lists[rank]->stored;
+        if (rank < essential_count && list->bitmap) return count;
+        posting_count += rank < essential_count ? list->count : 0, bitmap_count += list->bitmap != NULL;
+    }
+    /* If one term suffices for a hit, levels reject few rows. */
+    bool is_selective = min_score > lists->lists[essential_count - 1]->max_value >> SCORE_SHIFT;
+    bool is_cheaper = bitmap_count && posting_count * ROWS_PER_MATCH > (bitmap_count + 1) * count_part_rows(chunk->part);
+    return is_selective && is_cheaper ? count : 0;
 }
 
 static void remove_dead_matches(Search *search, RowChunk *chunk) {
@@ -242,17 +252,21 @@ static void remove_dead_matches(Search *search, RowChunk *chunk) {
 }
 
 /* Enqueues the possible hits of the chunk, and may lower its `stop`. Bitmaps prune for less than other lists. */
-static void scan_chunk(Search *search, const PartLists *lists, size_t read_count) {
+static void scan_chunk(Search *search, const PartLists *lists, size_t essential_count) {
     RowChunk *chunk = search->chunk;
+    size_t bounded_count = count_bounded_lists(chunk, lists, essential_count);
+    size_t read_count = bounded_count ? bounded_count : essential_count;
     size_t refined_count = count_essential_lists(lists, MAX_DEFERRED_SCORE / search->terms->score_step);
     refined_count = refined_count > read_count ? refined_count : read_count;
-    collect_matches(chunk, lists->lists, read_count, lists->remaining_values[read_count]);
+    if (bounded_count) bound_lists(chunk, lists->lists, read_count, lists->remaining_values[read_count]);
+    else sum_lists(chunk, lists->lists, read_count, lists->remaining_values[read_count]);
     bool are_most_dead = 2 * search->live_count < search->checked_count;
     if (are_most_dead) remove_dead_matches(search, chunk);
     for (size_t rank = 0; rank < refined_count && chunk->match_count; rank++)
         if (lists->lists[rank]->stored.bitmap) test_matches(chunk, lists->lists[rank]);
-    for (size_t rank = 0; rank < refined_count && chunk->match_count; rank++)
-        if (rank >= read_count || lists->lists[rank]->stored.bitmap) refine_matches(chunk, lists->lists[rank]);
+    for (size_t rank = bounded_count ? 0 : read_count; rank < refined_count && chunk->match_count; rank++)
+        refine_matches(chunk, lists->lists[rank]);
+    finish_reads(chunk, lists->lists, refined_count);
     if (!are_most_dead) remove_dead_matches(search, chunk);
     enqueue_matches(search->queue, chunk, lists->remaining_values[refined_count]);
 }
@@ -272,16 +286,15 @@ static uint32_t advance_scan(Search *search, TermPart *part, const PartLists *li
     RowChunk *chunk = search->chunk;
     uint32_t min_score = find_required_score(search, search->dense_bound), part_stop = count_part_rows(part);
     search->skipped_score = min_score > search->skipped_score ? min_score : search->skipped_score;
-    size_t read_count = count_read_lists(lists, min_score);
-    if (!read_count) return part_stop;
+    size_t essential_count = count_essential_lists(lists, min_score);
+    if (!essential_count) return part_stop;
     /* The k-th score rises with the logarithm of the rows scanned, so chunks double. */
     uint32_t row_count = (uint32_t)clamp_value(search->scanned_row_count, FIRST_CHUNK_ROWS, MAX_CHUNK_ROWS) & -RANK_INTERVAL;
     chunk->part = part, chunk->start = start, chunk->stop = part_stop - start < row_count ? part_stop : start + row_count;
     chunk->min_value = min_score << SCORE_SHIFT, chunk->read_bytes = 0;
-    scan_chunk(search, lists, read_count);
+    scan_chunk(search, lists, essential_count);
 
     float dense_score = estimate_dense_score(search);
-    size_t essential_count = count_essential_lists(lists, min_score);
     if (!min_score || count_essential_lists(lists, find_required_score(search, dense_score)) < essential_count)
         search->avoidable_cost += SAVED_READ_SHARE * BYTE_COST * chunk->read_bytes;
     score_candidates(search->queue, dense_score, 4 * search->ranking->limit + MIN_ROUND_SIZE);

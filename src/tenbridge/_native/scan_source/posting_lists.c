@@ -3,7 +3,7 @@
 enum { INTERPOLATION_STEPS = 2 };
 
 /* Each stage runs for all parts and terms before the next, so that their cache misses overlap. Between stages, a
- * list that is not long holds a bucket in `next_index`, and then a range of entries in `next_index` and `next_row`. */
+ * list that is not long holds a bucket in `start_index`, and then a range of entries in `start_index` and `stop_index`. */
 void find_lists(TermPart *parts, size_t part_count, const QueryTerm *terms, size_t term_count, PostingList *lists) {
     const TermPart *end = parts + part_count;
     PostingList *list = lists;
@@ -13,27 +13,27 @@ void find_lists(TermPart *parts, size_t part_count, const QueryTerm *terms, size
         for (size_t term = 0; term < term_count; term++, list++) {
             *list = (PostingList){0};
             if (find_long_list(&part->scored, terms[term].hash, &list->stored)) continue;
-            list->next_index = find_term_bucket(terms[term].hash, part->scored.bucket_count);
-            prefetch_block(&part->blocks, part->scored.directory + list->next_index);
+            list->start_index = find_term_bucket(terms[term].hash, part->scored.bucket_count);
+            prefetch_block(&part->blocks, part->scored.directory + list->start_index);
         }
     list = lists;
     for (TermPart *part = parts; part < end; part++)
         for (size_t term = 0; term < term_count; term++, list++) {
             if (list->stored.count) continue;
-            const uint32_t *bucket = part->scored.directory + list->next_index, start = bucket[0], stop = bucket[1];
+            const uint32_t *bucket = part->scored.directory + list->start_index, start = bucket[0], stop = bucket[1];
             bool is_valid = start <= stop && stop <= part->scored.footer.term_count;
-            list->next_index = is_valid ? start : 0, list->next_row = is_valid ? stop : 0;
-            prefetch_block(&part->blocks, part->scored.entries + list->next_index);
+            list->start_index = is_valid ? start : 0, list->stop_index = is_valid ? stop : 0;
+            prefetch_block(&part->blocks, part->scored.entries + list->start_index);
             verify_read(part, bucket, bucket + 2);
         }
     list = lists;
     for (TermPart *part = parts; part < end; part++)
         for (size_t term = 0; term < term_count; term++, list++) {
             if (list->stored.count) continue;
-            const TermEntry *start = part->scored.entries + list->next_index, *stop = part->scored.entries + list->next_row;
+            const TermEntry *start = part->scored.entries + list->start_index, *stop = part->scored.entries + list->stop_index;
             const TermEntry *entry = start;
             while (entry < stop && entry->hash != terms[term].hash) entry++;
-            list->next_index = list->next_row = 0;
+            list->start_index = list->stop_index = 0;
             if (entry < stop) list->stored = open_short_list(&part->scored, entry);
             if (list->stored.count) prefetch_block(&part->blocks, list->stored.postings);
             verify_read(part, start, stop + 1);

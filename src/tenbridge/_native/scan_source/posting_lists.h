@@ -31,7 +31,10 @@ typedef struct {
     TermList stored;
     const TermScores *scores;
     uint32_t max_value;            /* 0 for an empty list. */
-    uint32_t next_index, next_row; /* Where the last sequential read stopped. */
+    /* While `is_read`, a chunk has read the postings [start_index, stop_index), or its impact codes, and has not yet
+     * verified them. Otherwise `start_index` is that of the first posting from `stop_row` on. */
+    uint32_t start_index, stop_index, stop_row;
+    bool is_read;
 } PostingList;
 
 typedef struct {

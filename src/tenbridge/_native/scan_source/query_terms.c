@@ -3,13 +3,13 @@
 /* Each term's score may be rounded up. */
 enum { MAX_SCORE = UINT16_MAX - MAX_QUERY_TERMS };
 
-/* The levels of all terms in `dense_terms` add up within 8 bits, if their scores add up to at most `max_score`. */
-static void compute_levels(QueryTerms *terms, uint32_t dense_terms, uint32_t max_score) {
+/* The levels of a row add up within 8 bits, if its scores add up to at most `max_score`. */
+static void compute_levels(QueryTerms *terms, uint32_t max_score) {
     /* Rounding adds at most one level per term, and one in all for the inverse. */
-    terms->level_step = max_score / (UINT8_MAX - 1 - count_bits(dense_terms)) + 1;
+    terms->level_step = max_score / (UINT8_MAX - 1 - terms->present_count) + 1;
     float inverse_step = 1.00001f / terms->level_step;
-    for (; dense_terms; dense_terms &= dense_terms - 1) {
-        TermScores *scores = &terms->scores[__builtin_ctz(dense_terms)];
+    for (size_t rank = 0; rank < terms->present_count; rank++) {
+        TermScores *scores = &terms->scores[terms->order[rank]];
         for (size_t code = 0; code < IMPACT_CODE_COUNT; code++)
             scores->levels[code] = (int32_t)((int32_t)(scores->values[code] >> SCORE_SHIFT) * inverse_step) + 1;
     }
@@ -22,27 +22,27 @@ void prepare_terms(QueryTerms *terms, const LexicalQuery *query) {
     for (size_t term = 0; term < query->term_count; term++) total_weight += query->terms[term].weight;
     terms->score_step = query->term_count ? total_weight / MAX_SCORE : 1;
     compute_saturations(query->average_length, saturations);
-    uint32_t dense_terms = 0, dense_score = 0;
+    uint32_t max_score = 0;
     for (size_t term = 0; term < query->term_count; term++) {
         TermScores *scores = &terms->scores[term];
         float scale = query->terms[term].weight / total_weight * MAX_SCORE;
         for (size_t code = 0; code < IMPACT_CODE_COUNT; code++)
             scores->values[code] = (uint32_t)(int32_t)(scale * saturations[code] + 0.5f) << SCORE_SHIFT | 1 << term;
         size_t posting_count = 0;
-        uint32_t max_dense_value = 0;
+        uint32_t max_value = 0;
         for (size_t part = 0; part < terms->part_count; part++) {
             PostingList *list = &get_lists(terms, part)[term];
             if (!list->stored.count) continue;
             list->scores = scores, list->max_value = scores->values[list->stored.max_code];
-            if (list->stored.bitmap && list->max_value > max_dense_value) max_dense_value = list->max_value;
+            max_value = list->max_value > max_value ? list->max_value : max_value;
             posting_count += list->stored.count;
         }
-        dense_terms |= (uint16_t)max_dense_value, dense_score += max_dense_value >> SCORE_SHIFT;
+        max_score += max_value >> SCORE_SHIFT;
         if (!posting_count) continue;
         gains[term] = query->terms[term].weight / posting_count;
         size_t rank = terms->present_count++;
         for (; rank && gains[terms->order[rank - 1]] < gains[term]; rank--) terms->order[rank] = terms->order[rank - 1];
         terms->order[rank] = term;
     }
-    compute_levels(terms, dense_terms, dense_score);
+    compute_levels(terms, max_score);
 }

@@ -2,7 +2,6 @@
 
 enum {
     LINE_BYTES = 64,
-    POSTINGS_PER_LINE = LINE_BYTES / sizeof(uint32_t),
     PREFETCHED_POSTINGS = 256,
     PREFETCHED_MATCHES = 16,
     UNROLLED_POSTINGS = 8,
@@ -10,6 +9,8 @@ enum {
     POSTINGS_PER_WINDOW = 1024,
     /* A lookup loads a block, its checksum and about one more line. */
     LOOKUP_BYTES = CHECKSUM_BLOCK_BYTES + 2 * LINE_BYTES,
+    /* A binary search in cached postings costs as much as reading this many. */
+    POSTINGS_PER_SEARCH = 24,
     MAX_EPOCH = (1 << (32 - IMPACT_BITS)) - 1,
 };
 
@@ -37,19 +38,19 @@ typedef struct {
     const uint32_t *next, *end;
 } Cursor;
 
+/* A second read in a chunk starts where the first did. */
 static Cursor start_read(const RowChunk *chunk, PostingList *list) {
-    if (list->next_row != chunk->start) list->next_index = seek_row(chunk->part, &list->stored, chunk->start);
-    Cursor cursor = {list->stored.postings + list->next_index, list->stored.postings + list->stored.count};
+    if (!list->is_read && list->stop_row != chunk->start) list->start_index = seek_row(chunk->part, &list->stored, chunk->start);
+    Cursor cursor = {list->stored.postings + list->start_index, list->stored.postings + list->stored.count};
+    if (list->is_read) return cursor;
     prefetch_read(chunk->part, cursor.next, estimate_posting_count(chunk, &list->stored) * sizeof(uint32_t));
+    list->is_read = true, list->stop_index = list->start_index;
     return cursor;
 }
 
-/* The posting that ended the read is verified too. */
-static void finish_read(RowChunk *chunk, PostingList *list, Cursor cursor) {
-    const uint32_t *start = list->stored.postings + list->next_index, *stop = cursor.next + (cursor.next < cursor.end);
-    if (start < stop) verify_read(chunk->part, start, stop);
-    chunk->read_bytes += (cursor.next - start) * sizeof *start;
-    list->next_index = cursor.next - list->stored.postings, list->next_row = chunk->stop;
+static inline void stop_read(PostingList *list, Cursor cursor) {
+    uint32_t index = cursor.next - list->stored.postings;
+    list->stop_index = index > list->stop_index ? index : list->stop_index;
 }
 
 /* Runs the statement for each `posting` of a `row` below `stop_row`, and advances `cursor` past them. */
@@ -77,59 +78,7 @@ static inline uint32_t find_window_stop(const RowChunk *chunk, uint32_t start) {
     return stop < chunk->stop ? stop : chunk->stop;
 }
 
-/* Collection */
-
-/* The last sparse list is the longest. */
-typedef struct {
-    PostingList *sparse[MAX_QUERY_TERMS], *dense[MAX_QUERY_TERMS];
-    Cursor cursors[MAX_QUERY_TERMS];
-    size_t sparse_count, dense_count;
-    uint32_t pending_value;
-    uint32_t min_value; /* For the sum over these lists. It is positive. */
-} Collection;
-
-static inline uint32_t take_sum(uint32_t *sum) {
-    uint32_t value = *sum;
-    *sum = 0;
-    return value;
-}
-
-/* Outputs the rows of the sparse lists in one window that reach the minimum, and clears their sums and levels. */
-__attribute__((always_inline)) static inline size_t collect_postings(RowChunk *chunk, Collection *lists, uint32_t start,
-                                                                     uint32_t stop, bool has_levels, size_t count) {
-    uint32_t *restrict sums = chunk->sums, mask = has_levels ? MIN_WINDOW_ROWS - 1 : chunk->window_rows - 1;
-    uint8_t *restrict levels = chunk->levels;
-    Match *restrict matches = chunk->matches;
-    const uint64_t level_value = (uint64_t)chunk->level_step << SCORE_SHIFT, min_value = lists->min_value;
-    Cursor summed[MAX_QUERY_TERMS], *summed_end = summed, *cursor = lists->cursors;
-    for (size_t i = 0; i < lists->sparse_count - 1; i++, cursor++) {
-        const uint32_t *first = cursor->next, *values = lists->sparse[i]->scores->values;
-        READ_POSTINGS(*cursor, stop, sums[row & mask] += values[(uint8_t)posting]);
-        *summed_end = (Cursor){first, cursor->next}, summed_end += first < cursor->next;
-    }
-    /* With levels, few rows pass, so a branch is cheaper than the store. */
-#define OUTPUT_ROW(row, sum)                                                                      \
-    do {                                                                                          \
-        uint32_t value = (sum);                                                                   \
-        if (!has_levels) matches[count] = (Match){row, value}, count += value >= min_value;       \
-        else if (__builtin_expect(value + levels[(row) & mask] * level_value >= min_value, false)) \
-            matches[count++] = (Match){row, value};                                               \
-        if (has_levels) levels[(row) & mask] = 0;                                                 \
-    } while (false)
-    /* The longest list completes its rows' sums, so it needs no second pass. Damage could repeat its rows. */
-    const uint32_t *values = lists->sparse[lists->sparse_count - 1]->scores->values;
-    Cursor limited = {cursor->next, cursor->end - cursor->next > stop - start ? cursor->next + (stop - start) : cursor->end};
-    if (summed < summed_end) READ_POSTINGS(limited, stop, OUTPUT_ROW(row, take_sum(&sums[row & mask]) + values[(uint8_t)posting]));
-    else READ_POSTINGS(limited, stop, OUTPUT_ROW(row, values[(uint8_t)posting]));
-    cursor->next = limited.next;
-    for (cursor = summed; cursor < summed_end; cursor++)
-#pragma GCC unroll 4
-        for (const uint32_t *next = cursor->next, *end = cursor->end; next < end; next++) {
-            uint32_t row = get_posting_row(*next);
-            OUTPUT_ROW(row, take_sum(&sums[row & mask]));
-        }
-    return count;
-}
+/* Dense lists */
 
 typedef struct {
     const uint8_t *codes;
@@ -149,68 +98,139 @@ static void prefetch_dense_list(const RowChunk *chunk, const TermList *list) {
     prefetch_read(chunk->part, range.codes, range.count);
 }
 
-static void verify_codes(RowChunk *chunk, const TermList *list) {
-    CodeRange range = find_codes(list, chunk->start, chunk->stop);
-    if (range.count) verify_read(chunk->part, range.codes, range.codes + range.count);
-    chunk->read_bytes += range.count;
-}
-
-/* Like `collect_postings`, with the levels of the dense lists as a bound, and for rows that are only in those too. */
-static size_t collect_levels(RowChunk *chunk, Collection *lists, uint32_t start, uint32_t stop, size_t count) {
-    const BitmapKernels *bitmap_kernels = get_bitmap_kernels();
-    size_t word_count = round_up(stop - start, RANK_INTERVAL) / WORD_ROWS;
-    uint8_t *levels = chunk->levels + start % MIN_WINDOW_ROWS;
-    for (size_t i = 0; i < lists->dense_count; i++) {
-        const TermList *list = &lists->dense[i]->stored;
-        CodeRange range = find_codes(list, start, stop);
-        __builtin_prefetch(list->ranks + stop / RANK_INTERVAL + MIN_WINDOW_ROWS / RANK_INTERVAL);
-        bitmap_kernels->translate_codes(range.codes, range.count, lists->dense[i]->scores->levels, chunk->entries);
-        bitmap_kernels->add_levels(list->bitmap + start / WORD_ROWS, word_count, chunk->entries, levels);
-    }
-    if (lists->sparse_count) count = collect_postings(chunk, lists, start, stop, true, count);
-    uint64_t min_level = (lists->min_value - 1) / ((uint64_t)chunk->level_step << SCORE_SHIFT) + 1;
-    return count + bitmap_kernels->select_rows(levels, word_count, min_level < UINT8_MAX ? min_level : UINT8_MAX,
-                                               (Match){start, 0}, chunk->matches + count);
-}
-
-void collect_matches(RowChunk *chunk, PostingList *const *read_lists, size_t list_count, uint32_t unread_value) {
-    Collection lists;
-    size_t posting_count = 0, count = 0, row_count = count_part_rows(chunk->part);
-    uint32_t unread_score = unread_value >> SCORE_SHIFT << SCORE_SHIFT;
-    lists.sparse_count = lists.dense_count = 0, lists.pending_value = unread_value;
-    lists.min_value = chunk->min_value > unread_score ? chunk->min_value - unread_score : 1;
+void finish_reads(RowChunk *chunk, PostingList *const *lists, size_t list_count) {
     for (size_t i = 0; i < list_count; i++) {
-        PostingList *list = read_lists[i];
-        if (list->stored.bitmap) {
-            prefetch_dense_list(chunk, &list->stored);
-            lists.dense[lists.dense_count++] = list, lists.pending_value += list->max_value;
+        PostingList *list = lists[i];
+        const TermList *stored = &list->stored;
+        if (!list->is_read) continue;
+        list->is_read = false;
+        if (stored->bitmap) {
+            CodeRange range = find_codes(stored, chunk->start, chunk->stop);
+            if (range.count) verify_read(chunk->part, range.codes, range.codes + range.count);
+            chunk->read_bytes += range.count;
         } else {
-            size_t index = lists.sparse_count++;
-            if (index && lists.sparse[index - 1]->stored.count > list->stored.count)
-                lists.sparse[index] = lists.sparse[index - 1], index--;
-            lists.sparse[index] = list, posting_count += list->stored.count;
+            /* The posting that ended the read is verified too. */
+            uint32_t stop_index = list->stop_index + (list->stop_index < stored->count);
+            if (list->start_index < stop_index) verify_read(chunk->part, stored->postings + list->start_index, stored->postings + stop_index);
+            chunk->read_bytes += (list->stop_index - list->start_index) * sizeof(uint32_t);
+            list->start_index = list->stop_index, list->stop_row = chunk->stop;
         }
     }
-    for (size_t i = 0; i < lists.sparse_count; i++) lists.cursors[i] = start_read(chunk, lists.sparse[i]);
-    chunk->window_rows = lists.dense_count ? MIN_WINDOW_ROWS : MAX_WINDOW_ROWS;
+    /* Postings that changed between the two passes leave sums behind. */
+    if (chunk->part->is_damaged) memset(chunk->sums, 0, sizeof chunk->sums);
+}
+
+/* Collection */
+
+/* The lowest sum over the read lists with which a row is a match. It is positive. */
+static inline uint32_t find_min_sum(const RowChunk *chunk, uint32_t unread_value) {
+    uint32_t unread_score = unread_value >> SCORE_SHIFT << SCORE_SHIFT;
+    return chunk->min_value > unread_score ? chunk->min_value - unread_score : 1;
+}
+
+/* Outputs the rows of one window whose sums reach `min_sum`, after `count` matches. The last list is the longest. */
+static size_t sum_window(RowChunk *chunk, PostingList *const *lists, Cursor *cursors, size_t list_count, uint32_t stop,
+                         uint32_t min_sum, size_t count) {
+    uint32_t *restrict sums = chunk->sums, mask = chunk->window_rows - 1;
+    Match *restrict matches = chunk->matches;
+    Cursor summed[MAX_QUERY_TERMS], *summed_end = summed, *cursor = cursors;
+    for (size_t i = 0; i < list_count - 1; i++, cursor++) {
+        const uint32_t *first = cursor->next, *values = lists[i]->scores->values;
+        READ_POSTINGS(*cursor, stop, sums[row & mask] += values[(uint8_t)posting]);
+        *summed_end = (Cursor){first, cursor->next}, summed_end += first < cursor->next;
+    }
+    /* The last list completes its rows' sums, so it needs no second pass. Damage could repeat its rows. */
+    const uint32_t *values = lists[list_count - 1]->scores->values;
+    Cursor last = {cursor->next, cursor->end - cursor->next > mask ? cursor->next + mask + 1 : cursor->end};
+    if (summed == summed_end)
+        READ_POSTINGS(last, stop, {
+            uint32_t sum = values[(uint8_t)posting];
+            matches[count] = (Match){row, sum}, count += sum >= min_sum;
+        });
+    else
+        READ_POSTINGS(last, stop, {
+            uint32_t sum = sums[row & mask] + values[(uint8_t)posting];
+            sums[row & mask] = 0, matches[count] = (Match){row, sum}, count += sum >= min_sum;
+        });
+    cursor->next = last.next;
+    for (cursor = summed; cursor < summed_end; cursor++)
+#pragma GCC unroll 4
+        for (const uint32_t *next = cursor->next, *end = cursor->end; next < end; next++) {
+            uint32_t row = get_posting_row(*next), sum = sums[row & mask];
+            sums[row & mask] = 0, matches[count] = (Match){row, sum}, count += sum >= min_sum;
+        }
+    return count;
+}
+
+void sum_lists(RowChunk *chunk, PostingList *const *read_lists, size_t list_count, uint32_t unread_value) {
+    PostingList *lists[MAX_QUERY_TERMS];
+    Cursor cursors[MAX_QUERY_TERMS];
+    size_t posting_count = 0, count = 0, row_count = count_part_rows(chunk->part);
+    for (size_t i = 0; i < list_count; i++) {
+        lists[i] = read_lists[i], posting_count += lists[i]->stored.count;
+        if (i && lists[i - 1]->stored.count > lists[i]->stored.count) lists[i] = lists[i - 1], lists[i - 1] = read_lists[i];
+    }
+    for (size_t i = 0; i < list_count; i++) cursors[i] = start_read(chunk, lists[i]);
+    chunk->window_rows = MAX_WINDOW_ROWS;
     while (chunk->window_rows > MIN_WINDOW_ROWS && posting_count * chunk->window_rows > POSTINGS_PER_WINDOW * row_count)
         chunk->window_rows /= 2;
     for (uint32_t start = chunk->start, stop; start < chunk->stop; start = stop) {
         stop = find_window_stop(chunk, start);
-        count = lists.dense_count ? collect_levels(chunk, &lists, start, stop, count)
-                                  : collect_postings(chunk, &lists, start, stop, false, count);
+        count = sum_window(chunk, lists, cursors, list_count, stop, find_min_sum(chunk, unread_value), count);
         if (count >= CHUNK_MATCH_COUNT) chunk->stop = stop;
     }
-    for (size_t i = 0; i < lists.sparse_count; i++) finish_read(chunk, lists.sparse[i], lists.cursors[i]);
-    for (size_t i = 0; i < lists.dense_count; i++) verify_codes(chunk, &lists.dense[i]->stored);
-    chunk->read_bytes += lists.dense_count * (chunk->stop - chunk->start) / 8;
+    for (size_t i = 0; i < list_count; i++) stop_read(lists[i], cursors[i]);
     /* Damage can give any row. */
-    uint32_t last_row = row_count - 1, pending_value = lists.pending_value;
+    uint32_t last_row = row_count - 1;
     for (Match *match = chunk->matches; match < chunk->matches + count; match++)
-        *match = (Match){match->row < last_row ? match->row : last_row, match->value + pending_value};
+        *match = (Match){match->row < last_row ? match->row : last_row, match->value + unread_value};
     chunk->match_count = count;
-    /* Postings that changed between the two passes leave sums behind. */
-    if (chunk->part->is_damaged) memset(chunk->sums, 0, sizeof chunk->sums);
+}
+
+static void add_levels(RowChunk *chunk, const PostingList *list, Cursor *cursor, uint32_t start, uint32_t stop) {
+    const TermList *stored = &list->stored;
+    const uint8_t *table = list->scores->levels;
+    uint8_t *restrict levels = chunk->levels;
+    if (!stored->bitmap) {
+        READ_POSTINGS(*cursor, stop, levels[row % LEVEL_WINDOW_ROWS] += table[(uint8_t)posting]);
+        return;
+    }
+    const BitmapKernels *bitmap_kernels = get_bitmap_kernels();
+    CodeRange range = find_codes(stored, start, stop);
+    __builtin_prefetch(stored->ranks + (stop + LEVEL_WINDOW_ROWS) / RANK_INTERVAL);
+    bitmap_kernels->translate_codes(range.codes, range.count, table, chunk->entries);
+    bitmap_kernels->add_levels(stored->bitmap + start / WORD_ROWS, round_up(stop - start, RANK_INTERVAL) / WORD_ROWS,
+                               chunk->entries, levels + start % LEVEL_WINDOW_ROWS);
+}
+
+void bound_lists(RowChunk *chunk, PostingList *const *lists, size_t list_count, uint32_t unread_value) {
+    Cursor cursors[MAX_QUERY_TERMS];
+    uint32_t max_value = unread_value;
+    for (size_t i = 0; i < list_count; i++) {
+        if (lists[i]->stored.bitmap) prefetch_dense_list(chunk, &lists[i]->stored);
+        else cursors[i] = start_read(chunk, lists[i]);
+        max_value += lists[i]->max_value;
+    }
+    uint64_t min_level = (find_min_sum(chunk, unread_value) - 1) / ((uint64_t)chunk->level_step << SCORE_SHIFT) + 1;
+    size_t count = 0;
+    chunk->window_rows = LEVEL_WINDOW_ROWS;
+    /* Damaged postings of an earlier chunk can have left levels behind. */
+    memset(chunk->levels, 0, chunk->stop < LEVEL_WINDOW_ROWS ? round_up(chunk->stop, RANK_INTERVAL) : LEVEL_WINDOW_ROWS);
+    for (uint32_t start = chunk->start, stop; start < chunk->stop; start = stop) {
+        stop = find_window_stop(chunk, start);
+        for (size_t i = 0; i < list_count; i++) add_levels(chunk, lists[i], &cursors[i], start, stop);
+        count += get_bitmap_kernels()->select_rows(chunk->levels + start % LEVEL_WINDOW_ROWS,
+                                                   round_up(stop - start, RANK_INTERVAL) / WORD_ROWS,
+                                                   min_level < UINT8_MAX ? min_level : UINT8_MAX,
+                                                   (Match){start, max_value}, chunk->matches + count);
+        if (count >= CHUNK_MATCH_COUNT) chunk->stop = stop;
+    }
+    for (size_t i = 0; i < list_count; i++)
+        if (!lists[i]->stored.bitmap) stop_read(lists[i], cursors[i]);
+        else lists[i]->is_read = true, chunk->read_bytes += (chunk->stop - chunk->start) / 8;
+    /* Damage can add levels to any row. */
+    while (count && chunk->matches[count - 1].row >= chunk->stop) count--;
+    chunk->match_count = count;
 }
 
 /* Refinement */
@@ -256,7 +276,7 @@ static void refine_by_postings(RowChunk *chunk, PostingList *list) {
         }
     }
     chunk->match_count = output - chunk->matches;
-    finish_read(chunk, list, cursor);
+    stop_read(list, cursor);
 }
 
 /* Returns the indexes of the next matches, up to a batch, whose values include the list's term. */
@@ -268,7 +288,7 @@ static size_t select_pending(const RowChunk *chunk, const PostingList *list, siz
     return count;
 }
 
-static void refine_by_codes(RowChunk *chunk, const PostingList *list) {
+static void refine_by_codes(RowChunk *chunk, PostingList *list) {
     const TermList stored = list->stored;
     const uint32_t *values = list->scores->values, max_value = list->max_value;
     for (size_t next_index = 0; next_index < chunk->match_count;) {
@@ -278,7 +298,26 @@ static void refine_by_codes(RowChunk *chunk, const PostingList *list) {
         for (size_t i = 0; i < count; i++) __builtin_prefetch(codes[i] = find_code(&stored, chunk->matches[indexes[i]].row));
         for (size_t i = 0; i < count; i++) chunk->matches[indexes[i]].value += values[*codes[i]] - max_value;
     }
-    verify_codes(chunk, &stored);
+    list->is_read = true;
+    remove_low_matches(chunk);
+}
+
+/* Binary searches in postings that the chunk has just read. They advance in step, so that their latencies overlap. */
+static void refine_by_search(RowChunk *chunk, const PostingList *list) {
+    enum { LANE_COUNT = 8 };
+    const uint32_t *postings = list->stored.postings + list->start_index, *values = list->scores->values;
+    size_t posting_count = list->stop_index - list->start_index;
+    for (Match *match = chunk->matches, *end = match + chunk->match_count; match < end; match += LANE_COUNT) {
+        const uint32_t *found[LANE_COUNT];
+        for (size_t i = 0; i < LANE_COUNT; i++) found[i] = postings;
+        for (size_t size = posting_count; size > 1; size -= size / 2)
+#pragma GCC unroll 8
+            for (size_t i = 0; i < LANE_COUNT; i++) found[i] += size / 2 & -(size_t)(get_posting_row(found[i][size / 2]) <= match[i].row);
+        for (size_t i = 0; i < LANE_COUNT; i++) {
+            uint32_t posting = posting_count ? *found[i] : 0, is_found = posting_count && get_posting_row(posting) == match[i].row;
+            match[i].value += (values[(uint8_t)posting] & -is_found) - list->max_value;
+        }
+    }
     remove_low_matches(chunk);
 }
 
@@ -298,12 +337,13 @@ static void refine_by_lookups(RowChunk *chunk, const PostingList *list) {
 void refine_matches(RowChunk *chunk, PostingList *list) {
     size_t posting_count = estimate_posting_count(chunk, &list->stored);
     if (!list->stored.bitmap) {
-        if (posting_count * sizeof(uint32_t) < chunk->match_count * LOOKUP_BYTES) refine_by_postings(chunk, list);
+        if (list->is_read && posting_count > chunk->match_count * POSTINGS_PER_SEARCH) refine_by_search(chunk, list);
+        else if (list->is_read || posting_count * sizeof(uint32_t) < chunk->match_count * LOOKUP_BYTES) refine_by_postings(chunk, list);
         else refine_by_lookups(chunk, list);
         return;
     }
     size_t pending_count = 0;
     for (size_t i = 0; i < chunk->match_count; i++) pending_count += (chunk->matches[i].value & (uint16_t)list->max_value) != 0;
-    if (posting_count < pending_count * LOOKUP_BYTES) refine_by_codes(chunk, list);
+    if (list->is_read || posting_count < pending_count * LOOKUP_BYTES) refine_by_codes(chunk, list);
     else refine_by_lookups(chunk, list);
 }

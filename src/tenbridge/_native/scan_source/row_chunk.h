@@ -4,7 +4,7 @@
 #include "bitmap_kernels.h"
 #include "posting_lists.h"
 
-enum { MIN_WINDOW_ROWS = 1 << 13, MAX_WINDOW_ROWS = 1 << 16 };
+enum { MIN_WINDOW_ROWS = 1 << 13, MAX_WINDOW_ROWS = 1 << 16, LEVEL_WINDOW_ROWS = 1 << 14 };
 /* A chunk ends with the window in which it reaches this many matches. */
 enum { CHUNK_MATCH_COUNT = 1 << 12 };
 
@@ -17,18 +17,25 @@ typedef struct {
     uint32_t window_rows, epoch;
     size_t match_count;
     size_t read_bytes; /* Grows with each read. */
-    /* Damaged postings can add a row of a window twice. */
-    Match matches[CHUNK_MATCH_COUNT + 3 * MAX_WINDOW_ROWS];
+    /* Damaged postings can add a row of a window twice, and loops overshoot. */
+    Match matches[CHUNK_MATCH_COUNT + 2 * MAX_WINDOW_ROWS + WORD_ROWS];
     /* By row of a window. The first two are zero between windows. */
     uint32_t sums[MAX_WINDOW_ROWS];
-    _Alignas(64) uint8_t levels[MIN_WINDOW_ROWS];
-    uint8_t entries[MIN_WINDOW_ROWS + WORD_ROWS]; /* The levels of one dense list's postings. */
+    _Alignas(64) uint8_t levels[LEVEL_WINDOW_ROWS];
+    uint8_t entries[LEVEL_WINDOW_ROWS + WORD_ROWS]; /* The levels of one dense list's postings. */
     uint32_t codes[MAX_WINDOW_ROWS]; /* Impact codes below the `epoch` in which they were written. */
 } RowChunk;
 
-/* Finds the matches among the rows of non-empty `lists`, and may lower `stop`. The values of the other lists add up to
- * `unread_value`. Those and the dense ones of `lists` are pending afterwards. */
-void collect_matches(RowChunk *chunk, PostingList *const *lists, size_t list_count, uint32_t unread_value);
+/* Finds the matches among the rows of non-empty, sparse `lists`, and may lower `stop`. The other lists are pending
+ * afterwards, and their `max_value` adds up to `unread_value`. */
+void sum_lists(RowChunk *chunk, PostingList *const *lists, size_t list_count, uint32_t unread_value);
+
+/* Like `sum_lists`, for any lists, and leaves them pending. It sums 8-bit levels for every row, which costs less per
+ * posting and rejects most rows. */
+void bound_lists(RowChunk *chunk, PostingList *const *lists, size_t list_count, uint32_t unread_value);
+
+/* Verifies the chunk's sequential reads of `lists`. It must follow every chunk. */
+void finish_reads(RowChunk *chunk, PostingList *const *lists, size_t list_count);
 
 /* Takes the `max_value` of a pending dense list from the matches that it lacks. It stays pending for the others. */
 void test_matches(RowChunk *chunk, const PostingList *list);
