@@ -5,6 +5,7 @@ import math
 import os
 import threading
 import time
+from functools import partial
 
 import pytest
 
@@ -63,7 +64,7 @@ def test_only_a_scan_without_progress_is_hedged(
 ):
     """Shard 0 is local, and shard 1 remote. Both scans take 500 ms, in simulated time."""
 
-    async def list_hedged_shards():
+    async def list_repeated_shards():
         node, policy = Node(indexed_shards, 2), create_hedge_policy(CostClass.SHORT, 2, 0.003)
         searcher = node.network.handlers[SEARCH_SITE].__self__._searcher
         routes = ShardRoutes(node.network, node.network.consortium.sites[0], searcher, policy)
@@ -78,21 +79,21 @@ def test_only_a_scan_without_progress_is_hedged(
         request = ShardRequest(
             QueryBatch(1, "digest-1", QUERY.tobytes(), (10,), SearchOptions()), (), "", None
         )
-        search = SiteSearch(routes, shard_routes, request, 1.0, start_time + 1, lambda _: None)
+        progress_reports = []
+        on_progress = partial(progress_reports.append, True)
+        search = SiteSearch(routes, shard_routes, request, start_time + 1, lambda _: None, None, on_progress)
         search.send_first_attempts(now)
         for _ in range(500):
             now += 0.001
             for peer in peers if is_peer_alive else ():
                 peer.last_receive_time = now
             search.send_hedges(now)
-        return {
-            shard
-            for each in node.list_peer_requests()
-            if getattr(each, "is_hedge", 0)
-            for shard in each.shards
-        }
+        assert len(progress_reports) == (core_share > 0.5)
+        shards = [shard for request in node.list_peer_requests() for shard in request.shards]
+        shards.remove(1)
+        return set(shards)
 
-    assert asyncio.run(list_hedged_shards()) == expected_shards
+    assert asyncio.run(list_repeated_shards()) == expected_shards
 
 
 def test_scans_of_divided_shards_merge_to_the_same_hits(site):  # noqa: F811

@@ -34,7 +34,7 @@ def test_parts_of_a_batch_keep_the_identifier_hits_with_their_queries(indexed_sh
 def test_another_site_gets_no_row_numbers_of_identifier_hits(indexed_shards, monkeypatch):
     block = create_block(indexed_shards, QUERY)
 
-    def start_search(routes, request, deadline, report, now):
+    def start_search(routes, request, deadline, report, now, on_progress):
         report(ShardReply(hits=BatchHits(block, None, block, (10,))))
 
     async def run_search():

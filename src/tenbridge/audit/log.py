@@ -166,7 +166,7 @@ class AuditLog(AuditRecorder):
         # A mark is a count of the records since the start.
         self._last_mark = self._started_mark = self._durable_mark = 0
         self._write_start_time = math.inf
-        self._typical_write_s = 0.0
+        self._next_write_time = self._typical_write_s = 0.0
         self._stall_end_time = -math.inf
         self._flushes: list[tuple[int, asyncio.Future[None]]] = []
         self._waiters: list[_Waiter] = []
@@ -294,11 +294,18 @@ class AuditLog(AuditRecorder):
 
     def _write_blocks(self) -> None:
         """Runs in the thread while writes are requested, so that a busy event loop need not wake it."""
+        record_count = 0
         while True:
+            # After a block with one record, a further request is too unlikely to be worth a wake-up.
+            is_busy = self._is_write_requested or record_count > 1
+            if is_busy and (delay_s := self._next_write_time - read_clock()) > 0:
+                time.sleep(delay_s)
             with self._lock:
                 if not self._is_write_requested:
                     self._is_thread_running = False
                     return
+                if not is_busy:
+                    continue
                 self._is_write_requested, self._started_mark = False, self._last_mark
                 record_count, byte_count = self._pending_count, len(self._pending)
                 needs_pause = record_count > 1 or self._is_pause_requested
@@ -306,6 +313,7 @@ class AuditLog(AuditRecorder):
                 payload = b"\xdd" + record_count.to_bytes(4) + self._pending
             mark, error = self._started_mark, None
             self._write_start_time = start_time = read_clock()
+            self._next_write_time = start_time + GROUP_COMMIT_INTERVAL_S * needs_pause
             try:
                 if record_count:
                     self._writer.append_block(payload, time.time())
@@ -321,8 +329,6 @@ class AuditLog(AuditRecorder):
             # The event loop raises RuntimeError once it is closed.
             with contextlib.suppress(RuntimeError):
                 self._loop.call_soon_threadsafe(self._finish_write, mark, error, duration_s)
-            if needs_pause and duration_s < GROUP_COMMIT_INTERVAL_S:
-                time.sleep(GROUP_COMMIT_INTERVAL_S - duration_s)
 
     def _finish_write(self, mark: int, error: OSError | None, duration_s: float) -> None:
         self.is_slow = duration_s > _get_slow_duration()

@@ -10,8 +10,16 @@ from msgspec.structs import replace
 from tenbridge.clock import read_clock
 from tenbridge.config import SiteEntry
 from tenbridge.fanout.driver import FanoutDriver, create_shard_routes
-from tenbridge.fanout.routing import HEDGE_FACTOR, BatchCostMeter, HedgePolicy, Route, Target
-from tenbridge.fanout.state import POLL_INTERVAL_S, Attempt, AttemptKind, Subrequest, combine_failures
+from tenbridge.fanout.routing import (
+    HEDGE_FACTOR,
+    MIN_SHARD_HEDGE_DELAY_S,
+    MIN_SLOW_DELAY_S,
+    BatchCostMeter,
+    HedgePolicy,
+    Route,
+    Target,
+)
+from tenbridge.fanout.state import Attempt, AttemptKind, Subrequest, combine_failures
 from tenbridge.node.search.local import LocalAttempt, LocalSearcher
 from tenbridge.node.search.merging import merge_shards
 from tenbridge.protocol.search import (
@@ -29,6 +37,7 @@ from tenbridge.transport.network import Network
 DEADLINE_FRACTION = 0.9
 # Beyond this share of its timeout, a search gets its documents: a changed hit might leave no time to repeat.
 DEFERRAL_FRACTION = 0.25
+_SMOOTHING = 0.05
 
 Shards = tuple[int, ...]
 
@@ -37,6 +46,10 @@ class _LocalLink:
     is_connected = True
     last_receive_time = math.inf
     round_trip_s = 0.0
+
+
+def _has_predictable_cost(batch: QueryBatch) -> bool:
+    return not batch.options.exact and batch.options.selection is None
 
 
 class ShardRoutes:
@@ -48,6 +61,7 @@ class ShardRoutes:
         self.network = network
         self.searcher = searcher
         self._cost_meter, self._hit_meter = BatchCostMeter(), BatchCostMeter()
+        self._queue_delay_s = 0.0
         self.local_target = Target(network.identity.name, _LocalLink(), lambda: None)
         self.routes = create_shard_routes(network, site, policy, self.local_target)
         # Shard 0 alone decides whether the site has retired a version, so a version probe asks only it.
@@ -61,9 +75,18 @@ class ShardRoutes:
         """Every node of a site holds about as many rows, so the own scans predict those of the peers."""
         if not batch.limits:
             return 1.0
-        if batch.options.exact or batch.options.selection is not None:
+        if not _has_predictable_cost(batch):
             return self._hit_meter.compute_relative_cost(sum(batch.limits))
         return self._cost_meter.compute_relative_cost(int(1e6 * self.searcher.costs.estimate_seconds(batch)))
+
+    def record_queue_delay(self, delay_s: float) -> None:
+        """Clipping keeps a stall from raising the delay of the hedges that are meant to hide it."""
+        sample_s = min(delay_s, HEDGE_FACTOR * self._queue_delay_s + MIN_SHARD_HEDGE_DELAY_S)
+        self._queue_delay_s += _SMOOTHING * (sample_s - self._queue_delay_s)
+
+    def estimate_start_delay(self) -> float:
+        """Return the time within which a scan usually gets a thread, at this node or a peer."""
+        return MIN_SLOW_DELAY_S + HEDGE_FACTOR * self._queue_delay_s
 
     def estimate_hedge_time(self, batch: QueryBatch) -> float:
         """Return the time from the start of a search until its last shards are due for a hedge."""
@@ -74,25 +97,30 @@ class ShardRoutes:
         return hedge_time_s
 
     def start_search(
-        self, request: ShardRequest, deadline: float, report: Callable[[ShardReply], None], now: float
+        self,
+        request: ShardRequest,
+        deadline: float,
+        report: Callable[[ShardReply], None],
+        now: float,
+        on_progress: Callable[[], None] | None = None,
     ) -> Callable[[], None] | None:
         """Search all shards, as `SiteSearch` does. Return the function that cancels it, unless it has ended.
 
         A node that scans all shards in its event loop needs no fan-out.
         """
-        (shards, route), target = self.routes[0], self.local_target
-        relative_cost, started_scan = self.compute_relative_cost(request.batch), None
+        (shards, route), target, started_scan = self.routes[0], self.local_target, None
         if len(self.routes) == 1 and request.batch.limits and route.select_target(now) is target:
             attempt = LocalAttempt()
             cancel = self.searcher.start_search(replace(request, shards=shards), deadline, attempt)
             if attempt.reply is not None and attempt.reply.failure is None:
                 route.request_count += 1
-                route.record_reply(target, now, read_clock(), relative_cost)
+                route.record_reply(target, now, read_clock(), 1.0)
+                self._queue_delay_s *= 1 - _SMOOTHING
                 report(attempt.reply)
                 return None
             started_scan = attempt, cancel
         shard_routes = self.probe_routes if request.batch.is_version_probe else self.routes
-        search = SiteSearch(self, shard_routes, request, relative_cost, deadline, report, started_scan)
+        search = SiteSearch(self, shard_routes, request, deadline, report, started_scan, on_progress)
         search.start_fanout(now)
         return search.stop_fanout
 
@@ -101,6 +129,7 @@ class SiteSearch(FanoutDriver[Shards, ShardReply]):
     """Gives `report` the merged hits of the shards of `shard_routes`, or a failure.
 
     The `shards` of `request` are ignored. A `started_scan` is the first attempt of the only route.
+    `on_progress` is called once if the own scan is long but running.
     """
 
     def __init__(
@@ -108,17 +137,20 @@ class SiteSearch(FanoutDriver[Shards, ShardReply]):
         routes: ShardRoutes,
         shard_routes: list[tuple[Shards, Route]],
         request: ShardRequest,
-        relative_cost: float,
         deadline: float,
         report: Callable[[ShardReply], None],
         started_scan: tuple[LocalAttempt, Callable[[], None]] | None = None,
+        on_progress: Callable[[], None] | None = None,
     ) -> None:
         self._subrequests = [Subrequest(shards, route) for shards, route in shard_routes]
-        super().__init__(routes.network, self._subrequests, relative_cost, deadline)
+        super().__init__(
+            routes.network, self._subrequests, routes.compute_relative_cost(request.batch), deadline
+        )
         self._routes = routes
         self._request = request
         self._report = report
         self._started_scan = started_scan
+        self._on_progress = on_progress
         self._local_attempt: LocalAttempt | None = None
         self._replies: list[ShardReply] = []
         self._queue_delay_s = 0.0
@@ -174,38 +206,35 @@ class SiteSearch(FanoutDriver[Shards, ShardReply]):
         return cancel
 
     def compute_hedge_delay(self, subrequest: Subrequest[Shards]) -> float:
-        """`send_hedges` adds the time of a costly scan, which is then known."""
-        options = self._request.batch.options
-        is_predictable = not options.exact and options.selection is None
-        return subrequest.route.compute_hedge_delay(1.0 if is_predictable else self._relative_cost)
+        """The progress of the own scan is visible, so it is examined as soon as it should have started."""
+        if not _has_predictable_cost(self._request.batch):
+            return super().compute_hedge_delay(subrequest)
+        if subrequest.open_attempts[-1].target is self._routes.local_target:
+            return self._routes.estimate_start_delay()
+        return subrequest.route.compute_hedge_delay()
 
-    def send_hedges(self, now: float) -> None:
-        """A replica would need the same CPU time for a scan, so a hedge can save only the other delays.
+    def compute_useful_hedge_time(self, subrequest: Subrequest[Shards]) -> float:
+        """A replica would have the usual queue and need the same CPU time. A hedge saves only other delays.
 
-        A query costs about the same on all shards, so this node's scan also predicts those of its peers.
+        A query costs about the same on all shards, so the own scan also predicts those of the peers.
         """
-        routes, batch = self._routes, self._request.batch
-        local_s = 0.0 if self._local_attempt is None else self._local_attempt.measure_scan_time()
-        remote_s = 0.0
-        if not batch.options.exact and batch.options.selection is None:
-            remote_s = local_s or routes.searcher.costs.estimate_seconds(batch)
-        for subrequest in [each for each in self.pending if each.due_time <= now]:
-            attempt = subrequest.open_attempts[-1]
-            target, policy = attempt.target, subrequest.route.policy
-            scan_s = local_s if target is routes.local_target else remote_s
-            late_time = (
-                attempt.send_time + target.link.round_trip_s + policy.min_delay_s + HEDGE_FACTOR * scan_s
-            )
-            if scan_s and late_time > now and target.measure_overdue_time(now) < POLL_INTERVAL_S:
-                subrequest.due_time = min(late_time, now + POLL_INTERVAL_S)
-                if late_time - attempt.send_time > POLL_INTERVAL_S:
-                    # The answer tells a long scan from a stopped node.
-                    target.record_request(now)
-                    target.send_ping()
-        super().send_hedges(now)
+        routes, batch, attempt = self._routes, self._request.batch, subrequest.open_attempts[-1]
+        scan_s = 0.0 if self._local_attempt is None else self._local_attempt.measure_scan_time()
+        is_local = attempt.target is routes.local_target
+        if not _has_predictable_cost(batch):
+            useful_time = super().compute_useful_hedge_time(subrequest)
+            return max(useful_time, attempt.send_time + HEDGE_FACTOR * scan_s) if is_local else useful_time
+        if not is_local:
+            scan_s = scan_s or routes.searcher.costs.estimate_seconds(batch)
+        elif scan_s > MIN_SHARD_HEDGE_DELAY_S and self._on_progress is not None:
+            self._on_progress()
+            self._on_progress = None
+        delay_s = attempt.target.link.round_trip_s + routes.estimate_start_delay() + HEDGE_FACTOR * scan_s
+        return attempt.send_time + delay_s
 
     def record_reply(self, attempt: Attempt[Shards], reply: ShardReply, now: float) -> None:
         self._queue_delay_s = max(self._queue_delay_s, reply.queue_delay_s)
+        self._routes.record_queue_delay(reply.queue_delay_s)
         if reply.shards:
             self._replies.append(reply)
             is_deferred = self._request.batch.options.defers_documents and reply.hits.documents is None
@@ -256,9 +285,7 @@ class SiteSearch(FanoutDriver[Shards, ShardReply]):
         while self._deferring_routes:
             index, route = self._deferring_routes.popitem()
             report, shard_routes = partial(self._replace_reply, index), [(self._replies[index].shards, route)]
-            search = SiteSearch(
-                self._routes, shard_routes, request, self._relative_cost, self.deadline, report
-            )
+            search = SiteSearch(self._routes, shard_routes, request, self.deadline, report)
             self._document_searches.append(search)
             search.start_fanout(read_clock())
 

@@ -150,11 +150,14 @@ class SearchService:
             if refused_count:
                 batch = batch.slice_queries(0, admitted_count)
         policy_revision = self._shards.policy.revision if is_foreign else None
-        is_backup = request.tie is not None and request.tie.is_backup
+        is_backup, cancel_backup = False, None
+        if request.tie is not None and not (is_backup := request.tie.is_backup):
+            # The backup would only repeat a scan that is slow because of its queries.
+            cancel_backup = partial(self._backups.cancel_backup, call, request.tie)
         shard_request = ShardRequest(batch, (), call.caller.site, policy_revision, is_backup)
         now = read_clock()
         deadline = now + DEADLINE_FRACTION * (call.deadline - now)
-        call.on_cancel = routes.start_search(shard_request, deadline, send_reply, now)
+        call.on_cancel = routes.start_search(shard_request, deadline, send_reply, now, cancel_backup)
 
     def _admit_foreign_batch(self, caller: Identity, request: SiteRequest) -> int:
         """Return how many of the batch's first queries are served."""
@@ -172,10 +175,13 @@ class SearchService:
 
     def _record_foreign_batch(self, caller: Identity, request: SiteRequest, admitted_count: int) -> None:
         query_count = len(request.batch.limits)
-        create_record = partial(ServedBatch, time.time(), caller.site, caller.name)
         if admitted_count in (0, query_count):
-            self._audit.add_record(create_record(admitted_count > 0, query_count, request.origins))
+            is_admitted = admitted_count > 0
+            self._audit.add_record(
+                ServedBatch(time.time(), caller.site, caller.name, is_admitted, query_count, request.origins)
+            )
             return
+        create_record = partial(ServedBatch, time.time(), caller.site, caller.name)
         admitted_origins, refused_origins = split_origins(request.origins, admitted_count)
         self._audit.add_record(create_record(True, admitted_count, admitted_origins))
         self._audit.add_record(create_record(False, query_count - admitted_count, refused_origins))
