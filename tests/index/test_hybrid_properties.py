@@ -8,13 +8,14 @@ import pytest
 
 from benchmarks.index.sites import create_snapshot
 from tenbridge.encoder.lexical import LexicalModel, count_terms
+from tenbridge.errors import UnavailableError
 from tenbridge.index.hits import select_detailed_hits
 from tenbridge.index.hybrid import LexicalSearch
 from tenbridge.index.jobs import run_index_job
 from tenbridge.index.version_index import InvalidVectorError, VersionIndex
 from tenbridge.protocol.documents import Document
-from tenbridge.terms.segment import PendingRows
-from tests.index.support import create_vectors, normalize_rows
+from tenbridge.terms.segment import PendingRows, build_segment, save_segments
+from tests.index.support import create_vectors, normalize_rows, overwrite_bytes
 
 DIMENSION, SHARD_COUNT = 16, 2
 WORDS = np.array([f"w{first}{second}o" for first in "bcdfghkmnpqrtvxz" for second in "bcdfghkmnpqrtvxz"])
@@ -22,9 +23,14 @@ WORDS = np.array([f"w{first}{second}o" for first in "bcdfghkmnpqrtvxz" for secon
 DENSE_COSTS = (0.0, 2e-5, 1e3)
 
 
-def build_postings(texts, start, stop):
+def index_texts(texts, start, stop):
     records = [msgspec.msgpack.encode(Document("", text)) for text in texts[start:stop]]
-    return PendingRows(start, stop, 0, lambda: (range(start, stop), records)).get_scored_postings()
+    rows = PendingRows(start, stop, 0, lambda: (range(start, stop), records))
+    return build_segment([rows], in_background=False, omits_keys=True)
+
+
+def build_postings(texts, start, stop):
+    return index_texts(texts, start, stop).scored_postings
 
 
 class RandomSite:
@@ -153,3 +159,53 @@ def test_estimates_keep_a_topic_with_better_vectors_and_fewer_terms(tmp_path, to
             (hits,) = select_detailed_hits([scan.search(center.data, (limit,), lexical)], (limit,))
             recalls += [hit[2] >= np.sort(row_scores)[-limit] - 1e-3 for hit in hits]
         assert len(recalls) == topic_count * limit and np.mean(recalls) >= 0.95
+
+
+@pytest.mark.parametrize(
+    "create_damage", [bytes, lambda size: b"\xff" * size, np.random.default_rng(1).bytes]
+)
+def test_no_damaged_block_changes_a_search_of_many_chunks(tmp_path, create_damage):
+    """The rare word comes in bursts, so the other lists are read, then looked up, and then read again."""
+    random, row_count, block_bytes = np.random.default_rng(8), 40_000, 256
+    rows = np.arange(row_count)
+    shares = {
+        "rare": np.where((rows < 500) | (rows > 39_000), 0.1, 1e-4),
+        "medium": 0.025,
+        "usual": 0.1,
+        "common": 0.5,
+    }
+    texts = np.array(["x " * length for length in random.integers(1, 9, row_count)], object)
+    for word, share in shares.items():
+        texts[random.random(row_count) < share] += f"{word} "
+    texts[[9_000, 20_000]] = "rare rare medium usual common"
+    vectors, snapshot = create_vectors(row_count, DIMENSION, 8), create_snapshot(0, np.ones(row_count, bool))
+    index, model = (
+        VersionIndex(tmp_path / "index", DIMENSION, [0], 0.95),
+        LexicalModel.from_counts(count_terms(texts.tolist()), 32),
+    )
+    index.append_vectors(0, 0, vectors.astype(np.float16))
+    scan = index.prepare_scan({0: snapshot}, True)._replace(
+        seconds_per_query=1e3, exact_seconds_per_query=1e3
+    )
+    segment = save_segments(tmp_path, [index_texts(texts, 0, row_count)], snapshot, lambda: None)
+    queries = ["rare medium", "rare medium usual common", "medium usual common", "usual common"]
+    searches = [
+        LexicalSearch(((segment.scored_postings,),), (model.parse_query(query).content,), (10,))
+        for query in queries
+    ]
+    expected_blocks = [scan.search(vectors[0].data, (10,), each) for each in searches]
+    for block, scores in zip(expected_blocks, model.score_texts(queries, texts.tolist()), strict=True):
+        hit_scores = [hit[2] for hit in select_detailed_hits([block], (10,))[0]]
+        assert hit_scores == pytest.approx(np.sort(scores + vectors @ vectors[0])[::-1][:10], abs=5e-3)
+    content, error_count = segment.path.read_bytes(), 0
+    for offset in range(0, len(content), block_bytes):
+        original = content[offset : offset + block_bytes]
+        overwrite_bytes(segment.path, offset, create_damage(len(original)))
+        for each, expected_block in zip(searches, expected_blocks, strict=True):
+            try:
+                assert scan.search(vectors[0].data, (10,), each) == expected_block
+            except UnavailableError:
+                error_count += 1
+        overwrite_bytes(segment.path, offset, original)
+    assert error_count
+    assert [scan.search(vectors[0].data, (10,), each) for each in searches] == expected_blocks
