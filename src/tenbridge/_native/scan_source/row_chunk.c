@@ -5,13 +5,11 @@ enum {
     PREFETCHED_POSTINGS = 256,
     PREFETCHED_MATCHES = 16,
     UNROLLED_POSTINGS = 8,
-    /* A window has about this many postings, so that the lines that they touch fit the L1 cache. */
-    POSTINGS_PER_WINDOW = 1024,
     /* A lookup loads a block, its checksum and about one more line. */
     LOOKUP_BYTES = CHECKSUM_BLOCK_BYTES + 2 * LINE_BYTES,
     /* A binary search in cached postings costs as much as reading this many. */
     POSTINGS_PER_SEARCH = 24,
-    MAX_EPOCH = (1 << (32 - IMPACT_BITS)) - 1,
+    MAX_EPOCH = UINT16_MAX >> IMPACT_BITS,
 };
 
 /* Prefetches the start of a sequential read. */
@@ -74,7 +72,7 @@ static inline void stop_read(PostingList *list, Cursor cursor) {
 
 /* Windows are aligned, so that the low bits of a row are its slot. */
 static inline uint32_t find_window_stop(const RowChunk *chunk, uint32_t start) {
-    uint32_t stop = (start | (chunk->window_rows - 1)) + 1;
+    uint32_t stop = (start | (WINDOW_ROWS - 1)) + 1;
     return stop < chunk->stop ? stop : chunk->stop;
 }
 
@@ -131,17 +129,17 @@ static inline uint32_t find_min_sum(const RowChunk *chunk, uint32_t unread_value
 /* Outputs the rows of one window whose sums reach `min_sum`, after `count` matches. The last list is the longest. */
 static size_t sum_window(RowChunk *chunk, PostingList *const *lists, Cursor *cursors, size_t list_count, uint32_t stop,
                          uint32_t min_sum, size_t count) {
-    uint32_t *restrict sums = chunk->sums, mask = chunk->window_rows - 1;
+    uint32_t *restrict sums = chunk->sums;
     Match *restrict matches = chunk->matches;
     Cursor summed[MAX_QUERY_TERMS], *summed_end = summed, *cursor = cursors;
     for (size_t i = 0; i < list_count - 1; i++, cursor++) {
         const uint32_t *first = cursor->next, *values = lists[i]->scores->values;
-        READ_POSTINGS(*cursor, stop, sums[row & mask] += values[(uint8_t)posting]);
+        READ_POSTINGS(*cursor, stop, sums[row % WINDOW_ROWS] += values[(uint8_t)posting]);
         *summed_end = (Cursor){first, cursor->next}, summed_end += first < cursor->next;
     }
     /* The last list completes its rows' sums, so it needs no second pass. Damage could repeat its rows. */
     const uint32_t *values = lists[list_count - 1]->scores->values;
-    Cursor last = {cursor->next, cursor->end - cursor->next > mask ? cursor->next + mask + 1 : cursor->end};
+    Cursor last = {cursor->next, cursor->end - cursor->next > WINDOW_ROWS ? cursor->next + WINDOW_ROWS : cursor->end};
     if (summed == summed_end)
         READ_POSTINGS(last, stop, {
             uint32_t sum = values[(uint8_t)posting];
@@ -149,15 +147,15 @@ static size_t sum_window(RowChunk *chunk, PostingList *const *lists, Cursor *cur
         });
     else
         READ_POSTINGS(last, stop, {
-            uint32_t sum = sums[row & mask] + values[(uint8_t)posting];
-            sums[row & mask] = 0, matches[count] = (Match){row, sum}, count += sum >= min_sum;
+            uint32_t sum = sums[row % WINDOW_ROWS] + values[(uint8_t)posting];
+            sums[row % WINDOW_ROWS] = 0, matches[count] = (Match){row, sum}, count += sum >= min_sum;
         });
     cursor->next = last.next;
     for (cursor = summed; cursor < summed_end; cursor++)
 #pragma GCC unroll 4
         for (const uint32_t *next = cursor->next, *end = cursor->end; next < end; next++) {
-            uint32_t row = get_posting_row(*next), sum = sums[row & mask];
-            sums[row & mask] = 0, matches[count] = (Match){row, sum}, count += sum >= min_sum;
+            uint32_t row = get_posting_row(*next), sum = sums[row % WINDOW_ROWS];
+            sums[row % WINDOW_ROWS] = 0, matches[count] = (Match){row, sum}, count += sum >= min_sum;
         }
     return count;
 }
@@ -165,15 +163,12 @@ static size_t sum_window(RowChunk *chunk, PostingList *const *lists, Cursor *cur
 void sum_lists(RowChunk *chunk, PostingList *const *read_lists, size_t list_count, uint32_t unread_value) {
     PostingList *lists[MAX_QUERY_TERMS];
     Cursor cursors[MAX_QUERY_TERMS];
-    size_t posting_count = 0, count = 0, row_count = count_part_rows(chunk->part);
+    size_t count = 0;
     for (size_t i = 0; i < list_count; i++) {
-        lists[i] = read_lists[i], posting_count += lists[i]->stored.count;
+        lists[i] = read_lists[i];
         if (i && lists[i - 1]->stored.count > lists[i]->stored.count) lists[i] = lists[i - 1], lists[i - 1] = read_lists[i];
     }
     for (size_t i = 0; i < list_count; i++) cursors[i] = start_read(chunk, lists[i]);
-    chunk->window_rows = MAX_WINDOW_ROWS;
-    while (chunk->window_rows > MIN_WINDOW_ROWS && posting_count * chunk->window_rows > POSTINGS_PER_WINDOW * row_count)
-        chunk->window_rows /= 2;
     for (uint32_t start = chunk->start, stop; start < chunk->stop; start = stop) {
         stop = find_window_stop(chunk, start);
         count = sum_window(chunk, lists, cursors, list_count, stop, find_min_sum(chunk, unread_value), count);
@@ -181,7 +176,7 @@ void sum_lists(RowChunk *chunk, PostingList *const *read_lists, size_t list_coun
     }
     for (size_t i = 0; i < list_count; i++) stop_read(lists[i], cursors[i]);
     /* Damage can give any row. */
-    uint32_t last_row = row_count - 1;
+    uint32_t last_row = count_part_rows(chunk->part) - 1;
     for (Match *match = chunk->matches; match < chunk->matches + count; match++)
         *match = (Match){match->row < last_row ? match->row : last_row, match->value + unread_value};
     chunk->match_count = count;
@@ -192,15 +187,15 @@ static void add_levels(RowChunk *chunk, const PostingList *list, Cursor *cursor,
     const uint8_t *table = list->scores->levels;
     uint8_t *restrict levels = chunk->levels;
     if (!stored->bitmap) {
-        READ_POSTINGS(*cursor, stop, levels[row % LEVEL_WINDOW_ROWS] += table[(uint8_t)posting]);
+        READ_POSTINGS(*cursor, stop, levels[row % WINDOW_ROWS] += table[(uint8_t)posting]);
         return;
     }
     const BitmapKernels *bitmap_kernels = get_bitmap_kernels();
     CodeRange range = find_codes(stored, start, stop);
-    __builtin_prefetch(stored->ranks + (stop + LEVEL_WINDOW_ROWS) / RANK_INTERVAL);
+    __builtin_prefetch(stored->ranks + (stop + WINDOW_ROWS) / RANK_INTERVAL);
     bitmap_kernels->translate_codes(range.codes, range.count, table, chunk->entries);
     bitmap_kernels->add_levels(stored->bitmap + start / WORD_ROWS, round_up(stop - start, RANK_INTERVAL) / WORD_ROWS,
-                               chunk->entries, levels + start % LEVEL_WINDOW_ROWS);
+                               chunk->entries, levels + start % WINDOW_ROWS);
 }
 
 void bound_lists(RowChunk *chunk, PostingList *const *lists, size_t list_count, uint32_t unread_value) {
@@ -213,13 +208,12 @@ void bound_lists(RowChunk *chunk, PostingList *const *lists, size_t list_count, 
     }
     uint64_t min_level = (find_min_sum(chunk, unread_value) - 1) / ((uint64_t)chunk->level_step << SCORE_SHIFT) + 1;
     size_t count = 0;
-    chunk->window_rows = LEVEL_WINDOW_ROWS;
     /* Damaged postings of an earlier chunk can have left levels behind. */
-    memset(chunk->levels, 0, chunk->stop < LEVEL_WINDOW_ROWS ? round_up(chunk->stop, RANK_INTERVAL) : LEVEL_WINDOW_ROWS);
+    memset(chunk->levels, 0, chunk->stop < WINDOW_ROWS ? round_up(chunk->stop, RANK_INTERVAL) : WINDOW_ROWS);
     for (uint32_t start = chunk->start, stop; start < chunk->stop; start = stop) {
         stop = find_window_stop(chunk, start);
         for (size_t i = 0; i < list_count; i++) add_levels(chunk, lists[i], &cursors[i], start, stop);
-        count += get_bitmap_kernels()->select_rows(chunk->levels + start % LEVEL_WINDOW_ROWS,
+        count += get_bitmap_kernels()->select_rows(chunk->levels + start % WINDOW_ROWS,
                                                    round_up(stop - start, RANK_INTERVAL) / WORD_ROWS,
                                                    min_level < UINT8_MAX ? min_level : UINT8_MAX,
                                                    (Match){start, max_value}, chunk->matches + count);
@@ -260,7 +254,7 @@ void test_matches(RowChunk *chunk, const PostingList *list) {
 
 static void refine_by_postings(RowChunk *chunk, PostingList *list) {
     Cursor cursor = start_read(chunk, list);
-    uint32_t *restrict codes = chunk->codes, mask = chunk->window_rows - 1;
+    uint16_t *restrict codes = chunk->codes;
     const uint32_t *values = list->scores->values, max_value = list->max_value, min_value = chunk->min_value;
     const Match *match = chunk->matches, *match_end = match + chunk->match_count;
     Match *output = chunk->matches;
@@ -268,9 +262,9 @@ static void refine_by_postings(RowChunk *chunk, PostingList *list) {
         stop = find_window_stop(chunk, start);
         if (chunk->epoch == MAX_EPOCH) memset(chunk->codes, 0, sizeof chunk->codes), chunk->epoch = 0;
         uint32_t tag = ++chunk->epoch << IMPACT_BITS;
-        READ_POSTINGS(cursor, stop, codes[row & mask] = tag | (uint8_t)posting);
+        READ_POSTINGS(cursor, stop, codes[row % WINDOW_ROWS] = tag | (uint8_t)posting);
         for (; match < match_end && match->row < stop; match++) {
-            uint32_t row = match->row, code = codes[row & mask];
+            uint32_t row = match->row, code = codes[row % WINDOW_ROWS];
             uint32_t value = match->value - max_value + (values[(uint8_t)code] & -(uint32_t)(code >= tag));
             *output = (Match){row, value}, output += value >= min_value;
         }

@@ -4,7 +4,8 @@
 #include "bitmap_kernels.h"
 #include "posting_lists.h"
 
-enum { MIN_WINDOW_ROWS = 1 << 13, MAX_WINDOW_ROWS = 1 << 16, LEVEL_WINDOW_ROWS = 1 << 14 };
+/* Lists are joined through tables of this many rows. Larger ones cost more, because each search finds them cold. */
+enum { WINDOW_ROWS = 1 << 14 };
 /* A chunk ends with the window in which it reaches this many matches. */
 enum { CHUNK_MATCH_COUNT = 1 << 12 };
 
@@ -14,16 +15,16 @@ typedef struct {
     TermPart *part;
     uint32_t start, stop, min_value;
     uint32_t level_step; /* The score of one level of `TermScores`. */
-    uint32_t window_rows, epoch;
+    uint32_t epoch;
     size_t match_count;
     size_t read_bytes; /* Grows with each read. */
     /* Damaged postings can add a row of a window twice, and loops overshoot. */
-    Match matches[CHUNK_MATCH_COUNT + 2 * MAX_WINDOW_ROWS + WORD_ROWS];
+    Match matches[CHUNK_MATCH_COUNT + 2 * WINDOW_ROWS + WORD_ROWS];
     /* By row of a window. The first two are zero between windows. */
-    uint32_t sums[MAX_WINDOW_ROWS];
-    _Alignas(64) uint8_t levels[LEVEL_WINDOW_ROWS];
-    uint8_t entries[LEVEL_WINDOW_ROWS + WORD_ROWS]; /* The levels of one dense list's postings. */
-    uint32_t codes[MAX_WINDOW_ROWS]; /* Impact codes below the `epoch` in which they were written. */
+    uint32_t sums[WINDOW_ROWS];
+    _Alignas(64) uint8_t levels[WINDOW_ROWS];
+    uint8_t entries[WINDOW_ROWS + WORD_ROWS]; /* The levels of one dense list's postings. */
+    uint16_t codes[WINDOW_ROWS]; /* Impact codes below the `epoch` in which they were written. */
 } RowChunk;
 
 /* Finds the matches among the rows of non-empty, sparse `lists`, and may lower `stop`. The other lists are pending
