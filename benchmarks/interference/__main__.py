@@ -28,6 +28,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "--documents", type=parse_count, default=1_000_000, help="15/16 are at the first of two"
     )
+    parser.add_argument("--gateways", type=parse_count, default=1, help="of the first site; loads use all")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--cores-per-node", type=int, default=0, help="0: all processes share all cores")
     parser.add_argument("--search-rate", type=parse_positive, default=100, help="per second")
@@ -53,7 +54,9 @@ def run_scenarios(arguments: argparse.Namespace) -> None:
     )
     if (preparation := read_preparation(directory)) is not None:
         dataset = preparation.dataset
-    local = LocalCluster(arguments.tenbridge, directory, [f"--sites={dataset.site_count}"], ())
+    gateway_counts = f"{arguments.gateways},1" if dataset.site_count > 1 else arguments.gateways
+    topology = [f"--sites={dataset.site_count}", f"--gateways-per-site={gateway_counts}"]
+    local = LocalCluster(arguments.tenbridge, directory, topology, ())
     try:
         with ClusterApi(local.start(0, {})) as api:
             prepare_cluster(api, directory, dataset, arguments.jobs, load_bulk=True)

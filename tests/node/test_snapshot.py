@@ -84,10 +84,10 @@ class Node:
         header = MagicMock(starts={0: 0}, stops={0: 0}, stored_counts={0: 0}, dimension=DIMENSION)
         self.index.install_job(MagicMock(level=0, merged_count=0), MagicMock(header=header))
 
-    def plan_foreign_search(self):
+    def plan_foreign_search(self, confirmed_shards=()):
         batch = QueryBatch(1, DIGEST, VECTOR.tobytes(), (10,), SearchOptions())
         request = ShardRequest(batch=batch, shards=(0,), calling_site="site-01", policy_revision=0)
-        return plan_search(self.shards.get_snapshot(), request, ())
+        return plan_search(self.shards.get_snapshot(), request, confirmed_shards)
 
 
 def run_plan(plan):
@@ -137,7 +137,24 @@ def test_change_publishes_a_snapshot_without_plans(node, apply_change, expected)
 def test_fence_outdates_a_cached_plan(node):
     assert node.plan_foreign_search().shards == (0,)
     node.apply_command(commands.FenceCommand(2))
-    assert node.plan_foreign_search().unconfirmed_shards == (0,)
+    plan = node.plan_foreign_search()
+    assert plan.unconfirmed_shards == (0,) and plan.scan is None and node.plan_foreign_search() is plan
+    confirmed_plan = node.plan_foreign_search(confirmed_shards=(0,))
+    assert run_plan(confirmed_plan) == {"a", "b"} and node.plan_foreign_search((0,)) is confirmed_plan
+    assert node.plan_foreign_search() is plan
+    node.adopt_record(2)
+    assert run_plan(node.plan_foreign_search(confirmed_shards=(0,))) == "version_not_ready"
+
+
+def test_searches_share_a_reader_until_its_shard_changes(node):
+    def open_reader():
+        return node.shards.get_snapshot().replicas[0].open_reader()
+
+    reader = open_reader()
+    assert open_reader() is reader
+    node.put_document("a")
+    assert open_reader() is not reader
+    assert [each.read_documents([row])[0].id for each, row in ((reader, 0), (open_reader(), 2))] == ["a", "a"]
 
 
 def test_applying_entries_creates_no_snapshot(node, monkeypatch):

@@ -84,7 +84,7 @@ class Node:
         self.replicas = {shard: FakeReplica(shards, shard) for shard in (0, 1)}
         self.record, self.signed_record = create_record(1), Signed(b"record", b"")
         self.policy, self.audit_records = SitePolicy(), []
-        self._snapshot, self.is_replaying = None, False
+        self._snapshot, self._replica_snapshots, self.is_replaying = None, {}, False
         self.shard_count = self.network.consortium.get_site("site-00").shard_count
         self.add_record, self.admit_request = self.audit_records.append, lambda: None
         self.indexes = {"digest-1": shards.index}

@@ -620,7 +620,9 @@ class ReplicaCore:
         if self.leadership is not None:
             self.leadership.update_visible_index(now)
             # No message may outlive the leader's knowledge that its generation has an entry.
-            if self.is_current_generation(self._get_durable_position()):
+            if log.get_term(log.durable_index) == self.term or self.is_current_generation(
+                self._get_durable_position()
+            ):
                 self.leadership.send_appends(is_heartbeat, self.barriers.newest_index, now, outbox)
             consumed_index = min(consumed_index, self.leadership.get_sent_index(now))
             if (transfer := self._transfer) and transfer.is_campaign_due(self.leadership, log, self.barriers):
@@ -634,7 +636,9 @@ class ReplicaCore:
             self._session.send_ack(is_heartbeat, is_writable, exchange_index, now, outbox)
         log.evict_payloads(consumed_index)
         # Until a generation has an entry, a read could miss acknowledged entries and not know of their loss.
-        if self.is_current_generation(self._get_vote_position()):
+        if (is_heartbeat or self.lease.has_due_probe()) and self.is_current_generation(
+            self._get_vote_position()
+        ):
             self.lease.send_probes(now, is_heartbeat, self._get_probe_index(), outbox)
         if not self.recovery.is_loss_stored:
             self.lease.extend_expiry(log.applied_index)

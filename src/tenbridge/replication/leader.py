@@ -70,6 +70,8 @@ class Leadership:
         self._first_epoch = 0
         self.append_configuration(first_payload, now)
         self.visible_index = log.applied_index
+        # Whether any follower has needed a snapshot in this term.
+        self.has_requested_snapshot = False
         self.apply_deadline = NEVER
 
     def append_configuration(self, payload: bytes, now: float) -> None:
@@ -131,6 +133,7 @@ class Leadership:
         index = max(follower.match_index, self._log.find_possible_match(rejection.hint))
         follower.sent_index = follower.window_start = index
         follower.needs_snapshot = index < self._log.base_index
+        self.has_requested_snapshot |= follower.needs_snapshot
         follower.is_append_due = True
 
     def advance_commit_index(self) -> None:

@@ -96,6 +96,10 @@ class ReadLease:
             self.request_probe()
         self._timing.set_lease_duration(duration_s)
 
+    def has_due_probe(self) -> bool:
+        """Return whether `send_probes` may have anything to send between two heartbeats."""
+        return self._requested_id > self._probe_id or bool(self._urgent_peers)
+
     def send_probes(self, now: float, is_heartbeat: bool, last_index: int, outbox: Outbox) -> None:
         """Send what is due. Requests share one probe, as only one urgent probe is in flight at a time."""
         recipients: Sequence[str] = self._urgent_peers

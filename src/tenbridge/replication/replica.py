@@ -315,6 +315,8 @@ class Replica:
     def apply_entries(self, deadline: float) -> bool:
         """Apply committed entries until `deadline`. Return False if there was no time to check for more."""
         core = self.core
+        if core.log.applied_index >= core.log.commit_index:
+            return True
         self._fail_orphaned_proposals()
         while (entry := core.get_committed_entry()) is not None:
             index = core.log.applied_index + 1
@@ -347,13 +349,14 @@ class Replica:
             self._lapsed_expiry = self.lease.granted_expiry
             self.lease_lapse_count += 1
         outbox = core.take_messages(now)
-        self._acknowledge_entries(core.get_visible_index())
+        if self._applied_entries:
+            self._acknowledge_entries(core.get_visible_index())
         for future, probe_id in self._reads.items():
             if probe_id > self.lease.satisfied_id:
                 break
             _resolve_future(future, None)
         self.storage.start_due_work(now)
-        if core.leadership is not None:
+        if core.leadership is not None and core.leadership.has_requested_snapshot:
             self.transfers.start_uploads(now)
         return outbox
 

@@ -39,10 +39,10 @@ class SearchPlan:
 def plan_search(node: NodeSnapshot, request: ShardRequest, confirmed_shards: tuple[int, ...]) -> SearchPlan:
     """Leases are checked after the request arrived and before the liveness bitmaps are read (P3).
 
-    A plan in which every shard serves under its lease is cached on the snapshot.
+    A plan is cached on the snapshot if every shard holds its lease, as all do during a cutover's fence.
     """
     batch = request.batch
-    if confirmed_shards or batch.options.selection is not None:
+    if batch.options.selection is not None:
         return _create_plan(node, request, confirmed_shards)
     key = (
         batch.version,
@@ -52,12 +52,13 @@ def plan_search(node: NodeSnapshot, request: ShardRequest, confirmed_shards: tup
         _needs_terms(batch),
         request.policy_revision,
         request.shards,
+        confirmed_shards,
     )
     plan = node.plans.get(key)
     if isinstance(plan, SearchPlan) and read_clock() < min(map(_get_expiry, plan.leases)):
         return plan
-    plan = _create_plan(node, request, ())
-    if plan.shards == request.shards and len(node.plans) < MAX_CACHED_PLANS:
+    plan = _create_plan(node, request, confirmed_shards)
+    if 0 < len(plan.leases) == len(request.shards) and len(node.plans) < MAX_CACHED_PLANS:
         node.plans[key] = plan
     return plan
 
@@ -80,9 +81,12 @@ def _create_plan(node: NodeSnapshot, request: ShardRequest, confirmed_shards: tu
             else:
                 plan.shards += (shard,)
                 plan.leases.append(replica.log.lease)
+        elif has_lease:
+            plan.unconfirmed_shards += (shard,)
+            plan.leases.append(replica.log.lease)
         # A lease that was dropped as a precaution returns in one round trip. After a backlog the peers have
         # dropped theirs too, and a failover would sustain it (journal/overload-collapse.md).
-        elif has_lease or request.wait_for_lease or now < replica.log.lease.granted_expiry:
+        elif request.wait_for_lease or now < replica.log.lease.granted_expiry:
             plan.unconfirmed_shards += (shard,)
         else:
             plan.failure, plan.needs_lease = combine_failures("incomplete", plan.failure), True

@@ -36,7 +36,9 @@ class SiteGeneration:
 
     def get_legacy_restore_time(self) -> int:
         """Return `number` if that restore started no generation, as in earlier releases, or else 0."""
-        is_legacy = any(each.last_position.log_index and not each.generation for each in self._replicas)
+        is_legacy = self.number and any(
+            each.last_position.log_index and not each.generation for each in self._replicas
+        )
         return self.number if is_legacy else 0
 
     def admit_peer(self, name: str, number: int) -> bool:

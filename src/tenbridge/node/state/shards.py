@@ -112,6 +112,8 @@ class ShardReplica:
 
     def lacks_entry(self, entry: EntryId) -> bool:
         """Return whether the committed `entry` is absent, and no later generation says so."""
+        if entry.leader_id and self.state.term_history.last_entry.extends(entry):
+            return False
         return self.log.lacks_entry(Position(entry.term, entry.log_index)) or (
             get_generation(entry.term) == self.log.generation
             and self.state.term_history.excludes_entry(entry)
@@ -143,6 +145,13 @@ class ShardReplica:
 
     def create_snapshot(self) -> ReplicaSnapshot:
         term_view = self.terms.get_view()
+        readers: list[DocumentReader] = []
+
+        def open_shared_reader() -> DocumentReader:
+            if not readers:
+                readers.append(self.open_reader())
+            return readers[0]
+
         return ReplicaSnapshot(
             self.log,
             self.rows,
@@ -151,7 +160,7 @@ class ShardReplica:
             self.fenced_below,
             self.is_witness_recovering,
             term_view,
-            self.open_reader,
+            open_shared_reader,
             self.verify_history,
         )
 
@@ -218,6 +227,8 @@ class LocalShards:
         self._network = network
         self.indexes: Mapping[str, VersionIndex] = {}
         self._snapshot: NodeSnapshot | None = None
+        # Those of the shards that have not changed since the last snapshot.
+        self._replica_snapshots: dict[int, ReplicaSnapshot] = {}
         self._change_events: list[asyncio.Event] = []
 
         name = network.identity.name
@@ -265,11 +276,13 @@ class LocalShards:
     def get_snapshot(self) -> NodeSnapshot:
         """The first call after a change creates the snapshot, so applying an entry does not."""
         if self._snapshot is None:
+            for shard in self.replicas.keys() - self._replica_snapshots.keys():
+                self._replica_snapshots[shard] = self.replicas[shard].create_snapshot()
             self._snapshot = NodeSnapshot(
                 self.record,
                 self.signed_record,
                 self.policy,
-                {shard: replica.create_snapshot() for shard, replica in self.replicas.items()},
+                self._replica_snapshots.copy(),
                 self.indexes,
                 plans={},
             )
@@ -342,6 +355,7 @@ class LocalShards:
 
     def _handle_applied_entry(self, shard: int) -> None:
         self._snapshot = None
+        self._replica_snapshots.pop(shard, None)
         self.on_applied_entry(shard)
 
     def _handle_new_generation(self, replica: ShardReplica) -> None:
@@ -352,6 +366,7 @@ class LocalShards:
 
     def _discard_snapshot(self) -> None:
         self._snapshot = None
+        self._replica_snapshots.clear()
 
     def _send_payload(self, peer_name: str, payload: bytes) -> None:
         self._network.get_peer(peer_name).notify(REPLICATE, (self.generation.number, payload))
