@@ -1,5 +1,6 @@
 """What each process of a gateway runs: connections to the nodes, a search engine and the HTTP routes."""
 
+import gc
 from abc import ABC, abstractmethod
 from dataclasses import replace
 from pathlib import Path
@@ -38,6 +39,10 @@ from tenbridge.service import TaskSet
 from tenbridge.transport.network import Network
 from tenbridge.web.routes import create_application
 from tenbridge.web.server import HttpsServer
+
+# Above the objects of a hundred searches in flight. With the default of 700, these reach the oldest
+# generation, whose collections visit every connection (journal/flat-fan-out.md).
+YOUNG_COLLECTION_THRESHOLD = 10_000
 
 
 class GatewayProcess(ABC):
@@ -99,6 +104,7 @@ class GatewayProcess(ABC):
         self.reloader.callbacks.append(self._apply_reload)
 
     async def __aenter__(self) -> Self:
+        gc.set_threshold(YOUNG_COLLECTION_THRESHOLD)
         await self.server.start_serving()
         return self
 

@@ -3,7 +3,7 @@
 import asyncio
 import math
 from collections.abc import Awaitable, Callable
-from contextlib import aclosing, suppress
+from contextlib import suppress
 from dataclasses import dataclass
 
 from aiohttp import web
@@ -72,8 +72,13 @@ async def _check_token(request: web.Request, body: bytes | None) -> Principal:
         return await state.authorize()
     try:
         async with asyncio.timeout(None) as timeout:
-            async with aclosing(_DeadlineTimer(request, body, timeout)):
+            timer = _DeadlineTimer(request, body, timeout)
+            try:
                 return await state.authorize()
+            finally:
+                if (task := timer.cancel_timer()) is not None:
+                    # The body's stream allows one reader at a time.
+                    await asyncio.wait([task])
     except TimeoutError:
         raise DeadlineExceededError("timeout_ms elapsed while named tokens or OIDC keys were read") from None
 
@@ -84,14 +89,17 @@ class _DeadlineTimer:
     def __init__(self, request: web.Request, body: bytes | None, timeout: asyncio.Timeout) -> None:
         self._request, self._body, self._timeout = request, body, timeout
         self._loop = asyncio.get_running_loop()
-        self._timer = self._loop.call_later(MIN_CHECK_TIMEOUT_S, self._start_task)
+        # Most checks never wait, and a timer costs several times as much as this callback.
+        self._timer: asyncio.Handle = self._loop.call_soon(self._start_timer)
         self._task: asyncio.Task[None] | None = None
 
-    async def aclose(self) -> None:
+    def cancel_timer(self) -> "asyncio.Task[None] | None":
+        """Return the task that was reading the body, if it has yet to end."""
         self._timer.cancel()
-        if self._task is not None and self._task.cancel():
-            # The body's stream allows one reader at a time.
-            await asyncio.wait([self._task])
+        return self._task if self._task is not None and self._task.cancel() else None
+
+    def _start_timer(self) -> None:
+        self._timer = self._loop.call_later(MIN_CHECK_TIMEOUT_S, self._start_task)
 
     def _start_task(self) -> None:
         self._task = self._loop.create_task(self._apply_deadline())

@@ -12,8 +12,8 @@ from tenbridge.gateway.search.queries import MAX_BATCHED_QUERY_CHARACTERS, Query
 from tenbridge.loop_lag import TIMER_RESOLUTION_S
 from tenbridge.protocol.search import MAX_BATCH_QUERIES
 
-# The interval is 10 ms with 40 sites. A batch then takes about a third of it from the gateway's event loop.
-BASE_INTERVAL_S = 0.002
+# The interval is 12 ms with 40 sites. A batch then takes about a third of it from the gateway's event loop.
+BASE_INTERVAL_S = 0.004
 INTERVAL_PER_SITE_S = 0.0002
 # The reported delay has each event loop's lag once, but a search waits for several turns of each.
 QUEUE_DELAY_FACTOR = 3

@@ -311,7 +311,7 @@ class SearchEngine:
             else:
                 first.admission.record_batch(len(queries), queue_delay_s, latency_s, now)
             if cost_class is CostClass.SHORT and first.scope.sites is None:
-                self.batcher.record_queue_delay(queue_delay_s)
+                self.batcher.record_queue_delay(queue_delay_s + self.turns.estimate_wait())
 
 
 def _resolve_futures(futures: "dict[int, asyncio.Future[Any]]", outcome: Outcome | None) -> None:

@@ -38,6 +38,9 @@ class TurnQueue:
         if (preceding_cost - SEARCHES_PER_TURN) * self._search_time_s > _EXPECTED_WAIT_FRACTION * timeout_s:
             raise create_wait_error(timeout_s)
 
+    def estimate_wait(self) -> float:
+        return max(self._total_cost - SEARCHES_PER_TURN, 0) * self._search_time_s
+
     def announce_request(self, user: bytes) -> None:
         """Count a search for the two turns that it takes to reach `wait_for_turn`."""
         self._announcements[1].append(user)
