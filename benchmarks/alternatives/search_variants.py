@@ -4,15 +4,16 @@ Name them in `TENBRIDGE_VARIANTS`, in the environment of servers that have bench
 repository on their PYTHONPATH: for example, "duplicate_requests set_batch_interval=0.02".
 """
 
-import asyncio
 import math
 
+from tenbridge.audit import log
 from tenbridge.audit.log import AuditRecorder
-from tenbridge.executor import ScanExecutor
 from tenbridge.fanout import routing
 from tenbridge.gateway.search import batching
 from tenbridge.gateway.search.scatter import Scatter
 from tenbridge.gateway.search.sites import SiteRoutes
+from tenbridge.node.search import costs
+from tenbridge.node.search.router import SiteSearch
 
 
 def duplicate_requests() -> None:
@@ -45,13 +46,19 @@ def ignore_node_latency() -> None:
     routing.Target.record_service_time = lambda target, sample_s: None
 
 
-def scan_in_event_loop() -> None:
-    def run_job(executor, job) -> None:
-        try:
-            while True:
-                job.run_time_slice()
-        except Exception as error:
-            result = error.value if isinstance(error, StopIteration) else error
-            asyncio.get_running_loop().call_soon(job.deliver_result, result)
+def set_loop_scan_limit(max_scan_s: float = -1.0) -> None:
+    """By default every scan runs in a thread. journal/node-search-path.md has this and the next variants."""
+    costs.MAX_LOOP_SCAN_S = max_scan_s
 
-    ScanExecutor.submit_job = run_job
+
+def set_group_commit_interval(interval_s: float) -> None:
+    log.GROUP_COMMIT_INTERVAL_S = interval_s
+
+
+def start_backups_before_the_audit_write() -> None:
+    log.AuditLog.estimate_flush_time = lambda audit: 0.0
+
+
+def hedge_running_scans() -> None:
+    """Hedge after a multiple of the typical service time, whatever the scan's CPU time."""
+    del SiteSearch.compute_hedge_delay, SiteSearch.compute_useful_hedge_time
