@@ -54,6 +54,7 @@ class Settings(Section, kw_only=True, frozen=True):
     recall_target: Annotated[float, Meta(gt=0, le=1)] = 0.95
     lease_duration_s: Annotated[float, Meta(ge=2, le=25)] = 2.5
     erasure_deadline_s: Annotated[float, Meta(ge=2, le=1e9)] = 86_400
+    repair_delay_s: Seconds = 300
     max_hedges: Annotated[int, Meta(ge=0, le=2)] = 2
     encoder_buckets: Annotated[int, Meta(ge=256, le=1 << 20)] = 1 << 16
     # Documents per second per node; 0 is no limit. It only slows a backfill, so it is off. Set it
@@ -68,11 +69,22 @@ class NodeEntry(Section, kw_only=True, frozen=True):
 
 
 class SiteEntry(Section, kw_only=True, frozen=True):
+    """`nodes` is the placement at `placement_revision`. Running processes learn later ones from the site."""
+
     name: Name
     ca_certificate: str
     shard_count: Annotated[int, Meta(ge=1, le=64)]
     nodes: tuple[NodeEntry, ...]
     revoked_serials: tuple[Serial, ...] = ()
+    placement_revision: Annotated[int, Meta(ge=0, le=2**53)] = 0
+
+    def is_described_by(self, entry: "SiteEntry") -> bool:
+        """Return whether `entry` equals this one, or differs only by the moves of replicas since."""
+        if entry.placement_revision < self.placement_revision:
+            entry = msgspec.structs.replace(
+                entry, nodes=self.nodes, placement_revision=self.placement_revision
+            )
+        return entry == self
 
     def get_replica_nodes(self, shard: int) -> tuple[NodeEntry, ...]:
         return tuple(node for node in self.nodes if shard in node.shards)
@@ -239,7 +251,7 @@ def load_consortium(config: ProcessConfig) -> Consortium:
     if config.entry_file is None:
         return consortium
     own_entry = load_config(config.entry_file, SiteEntry)
-    if consortium.get_site(own_entry.name) != own_entry:
+    if not own_entry.is_described_by(consortium.get_site(own_entry.name)):
         logger.warning(
             "consortium_file=%s differs from entry_file=%s; entry_file applies",
             config.consortium_file,

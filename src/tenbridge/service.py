@@ -87,11 +87,11 @@ async def call_for_each(function: Callable[[T], Awaitable[object]], items: Itera
 
 
 class TaskSet:
-    """Background tasks whose failures are logged."""
+    """Background tasks whose failures are logged. Their timers share the wake-ups of `sibling`'s."""
 
-    def __init__(self) -> None:
+    def __init__(self, sibling: "TaskSet | None" = None) -> None:
         self._tasks: set[asyncio.Task[Any]] = set()
-        self._grid_origin: float | None = None
+        self._grid_origin: float | None = sibling._grid_origin if sibling else None
 
     def spawn(self, coroutine: Coroutine[Any, Any, Any], name: str) -> asyncio.Task[Any]:
         task = asyncio.create_task(coroutine, name=name)

@@ -57,6 +57,7 @@ def list_calls(class_name, tmp_path):
         "decline_access_request": (request_id,),
         "approve_access_request": (request_id, 1),
         "request_access": ("site-00", "a", "reason"),
+        "resize_site": ({"a": "h:1"},),
         "create_token": ("name", "analyst"),
         "put_document": ("a", "text"),
         "cancel_write": (CANCELLATION,),

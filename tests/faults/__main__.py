@@ -25,11 +25,14 @@ from tests.faults.schedule import LocalInjector
 
 # Small weights, builds that last seconds, and activation without a late site after a few seconds.
 SETTINGS = {"encoder_buckets": 4096, "reembed_rate_limit": 2000, "rollout_timeout_s": 8}
+# Shorter than many faults, so that a node returns during its own repair.
+REPAIR_DELAY_S = 4
 
 
 def parse_arguments():
     workload = argparse.ArgumentParser(add_help=False)
     workload.add_argument("output_directory", type=Path, help="a new directory for the history and report")
+    workload.set_defaults(spares=0)
     workload.add_argument("--seed", type=int, default=0)
     workload.add_argument("--duration", type=float, default=120, help="seconds of faults")
     workload.add_argument("--documents", type=int, default=4000, help="initial documents per site")
@@ -53,6 +56,7 @@ def parse_arguments():
     commands = parser.add_subparsers(required=True)
     command = commands.add_parser("run", parents=[topology], help="random faults on a new local cluster")
     command.add_argument("--nodes-per-site", type=int, default=4)
+    command.add_argument("--spares", type=int, default=0, help="per site; replicas then move all the time")
     command.add_argument("--unprivileged", action="store_true", help="no partitions and no full disks")
     command.add_argument("--slow-disks", action="store_true", help="also delay single processes' fsync calls")
     command.add_argument(
@@ -121,7 +125,12 @@ async def record_history(arguments, cluster, injector):
     )
     may_fail_searches = not isinstance(injector, FailoverInjector)
     size = WorkloadSize(
-        arguments.documents, arguments.writers, arguments.searchers, may_fail_searches, arguments.large_k
+        arguments.documents,
+        arguments.writers,
+        arguments.searchers,
+        may_fail_searches,
+        arguments.large_k,
+        arguments.shards if arguments.spares else 0,
     )
     with Recorder(arguments.output_directory, parameters) as recorder:
         await record_run(cluster, injector, recorder, arguments.seed, arguments.duration, size)
@@ -131,10 +140,13 @@ def list_cluster_options(arguments):
     settings = SETTINGS | {"min_coverage": arguments.min_coverage, "round_timeout_s": arguments.round_timeout}
     if arguments.full_recall:
         settings["recall_target"] = 1.0
+    if arguments.spares:
+        settings["repair_delay_s"] = REPAIR_DELAY_S
     return [
         f"--sites={arguments.sites}",
         f"--shards={arguments.shards}",
         f"--nodes-per-site={arguments.nodes_per_site}",
+        f"--spares-per-site={arguments.spares}",
         "--gateways-per-site=2",
         f"--coordinators={arguments.coordinators}",
         *(f"--set={name}={value}" for name, value in settings.items()),

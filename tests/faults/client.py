@@ -105,6 +105,10 @@ class RecordingClient:
         record = self._create_gateway_record("policy_read", site, {})
         return await self._send(record, "GET", "/v1/policy", site.tokens["admin"], 5)
 
+    async def resize_site(self, site, request):
+        record = self._create_gateway_record("resize", site, request)
+        return await self._send(record, "PUT", "/v1/nodes", site.tokens["admin"], 30, json=request)
+
     async def request_erasure(self, site, request):
         record = self._create_gateway_record("erasure_request", site, request)
         return await self._send(record, "POST", "/v1/erasures", site.tokens["admin"], 30, json=request)

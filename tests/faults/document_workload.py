@@ -43,6 +43,8 @@ class WorkloadSize:
     # Adds bursts, short timeouts, blocks and erasures, under which searches may fail without a fault.
     may_fail_searches: bool
     has_large_k: bool
+    # The number of shards per site, if their replicas are to move.
+    moved_shard_count: int = 0
 
 
 class DocumentWorkload:

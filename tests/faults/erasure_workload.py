@@ -18,10 +18,11 @@ class ErasureWorkload:
         self._generator = generator
         self._documents = documents
         self._injector = injector
+        self.sites = client.cluster.sites[1:3]
         self._numbers = itertools.count()
 
     def list_steps(self):
-        return [(ERASURE_INTERVAL_S, self.erase_canary, (site,)) for site in self._client.cluster.sites[1:3]]
+        return [(ERASURE_INTERVAL_S, self.erase_canary, (site,)) for site in self.sites]
 
     async def erase_canary(self, site):
         corpus, write = self._documents.corpus, self._documents.write_until_acknowledged

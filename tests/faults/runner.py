@@ -16,6 +16,7 @@ from tests.faults.history import Record
 from tests.faults.injector import FaultInjector
 from tests.faults.large_k_workload import LargeKWorkload
 from tests.faults.model_workload import ModelWorkload
+from tests.faults.move_workload import MoveWorkload
 from tests.faults.policy_workload import PolicyWorkload
 from tests.faults.private_flag_workload import PrivateFlagWorkload
 
@@ -37,6 +38,11 @@ async def record_run(cluster, injector: FaultInjector, recorder, seed, duration_
         workloads = [documents, models, conditions, access, cases, flags]
         if workload_size.may_fail_searches:
             workloads += [policies, erasures]
+        moves = None
+        if shard_count := workload_size.moved_shard_count:
+            workloads.append(
+                moves := MoveWorkload(client, random.Random(f"{seed}/moves"), shard_count, erasures.sites)
+            )
         async with asyncio.timeout(STAGE_TIMEOUT_S):
             await poll_until(models.list_models)
             await asyncio.gather(*(poll_until(is_site_healthy, client, site) for site in cluster.sites))
@@ -56,6 +62,8 @@ async def record_run(cluster, injector: FaultInjector, recorder, seed, duration_
                 while (await asyncio.wait(clients, timeout=1))[1]:
                     await policies.unblock_members()
                 await policies.unblock_members()
+                if moves:
+                    await moves.wait_for_moves()
                 await wait_for_recovery(client, models)
             for task in clients:
                 task.cancel()

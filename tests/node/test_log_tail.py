@@ -1,6 +1,7 @@
 """What a restarted replica can prove to `replace`."""
 
 import asyncio
+from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
 import msgspec
@@ -43,7 +44,7 @@ def test_reopening_is_acknowledged_after_a_majority_has_flushed_it(tmp_path):
     replies = [{"a": 2}, {"a": 2, "b": 1, "c": 1}, {"a": 2, "b": 2}]
     site = Mock(peers=[], call_all=AsyncMock(side_effect=replies), call_leader=AsyncMock())
     site.entry.shard_count = 1
-    site.entry.get_replica_nodes.return_value = ["a", "b", "c"]
+    site.entry.get_replica_nodes.return_value = [SimpleNamespace(name=name) for name in "abc"]
     replica = Mock(commit_command=AsyncMock(return_value=msgspec.msgpack.encode(AdminOutcome())))
     replica.state.control.access.policy.revision = 2
     network, shards = Mock(get_site=lambda _: site), Mock(get_replica=lambda _: replica)

@@ -19,6 +19,7 @@ from tenbridge.protocol.search import QueryBatch, SearchOptions, ShardRequest
 from tenbridge.rollout.signing import sign_message
 from tenbridge.storage import commands
 from tenbridge.terms.shard_terms import ShardTerms
+from tenbridge.transport.network import SiteClient
 from tests.index.support import create_vectors
 from tests.search.support import KEY, create_record
 
@@ -35,6 +36,7 @@ class Node:
         entry = NodeEntry(name="node", address="127.0.0.1:1", shards=(0,))
         site = SiteEntry(name="site-00", ca_certificate="", shard_count=1, nodes=(entry,))
         network = MagicMock(identity=Identity("site-00", "node", "node"))
+        network.get_site.return_value = SiteClient(site, [MagicMock()])
         self.shards = shards_module.LocalShards(network, site, directory, 1.0)
         self.replica = self.shards.replicas[0]
         self.replica.log.lease.expiry = math.inf

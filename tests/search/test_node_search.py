@@ -82,6 +82,7 @@ class Node:
         self.expected_ids = [hit_id for hit_id, _ in shards.search(QUERY, 10, exact=True)[0]]
         self.network = FakeNetwork(Identity("site-00", "node", "site-00-node-0"), 1, lambda _: self.answer)
         self.replicas = {shard: FakeReplica(shards, shard) for shard in (0, 1)}
+        self.serving_replicas = list(self.replicas.values())
         self.record, self.signed_record = create_record(1), Signed(b"record", b"")
         self.policy, self.audit_records = SitePolicy(), []
         self._snapshot, self._replica_snapshots, self.is_replaying = None, {}, False

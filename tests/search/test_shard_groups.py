@@ -36,10 +36,15 @@ def search_groups(replies, limits=(10,), timeout_s=3600):
         for peer in peers:
             peer.handler = lambda request: replies[request.shards[0]]
         searcher, policy = (
-            SimpleNamespace(counters=SearchCounters(), shards=site, costs=ScanCosts()),
+            SimpleNamespace(
+                counters=SearchCounters(),
+                shards=SimpleNamespace(shard_count=2, replicas={}),
+                costs=ScanCosts(),
+            ),
             create_hedge_policy(CostClass.SHORT, 2, 0.003),
         )
-        routes = ShardRoutes(network, replace(site, nodes=tuple(nodes)), searcher, policy)
+        network.consortium = replace(network.consortium, sites=(replace(site, nodes=tuple(nodes)),))
+        routes = ShardRoutes(network, site, searcher, policy)
         request = ShardRequest(QueryBatch(1, "digest-1", b"", limits, SearchOptions()), (), "site-00", None)
         result = asyncio.get_running_loop().create_future()
         routes.start_search(request, read_clock() + timeout_s, result.set_result, read_clock())

@@ -60,6 +60,7 @@ GATEWAY_ROUTES = PUBLIC_ROUTES | {
     "POST /v1/restore/finish": "admin",
     "POST /v1/restore/accept-loss": "admin",
     "POST /v1/erasures": "admin",
+    "PUT /v1/nodes": "admin",
 }
 
 COORDINATOR_ROUTES = PUBLIC_ROUTES | {
@@ -84,6 +85,7 @@ CALLERS = {
 
 NODE_METHODS = {
     "own_node": """
+        read_placement announce_placement read_placement_report confirm_removal
         replicate announce_record fetch_model get_vectors sample_pairs sample_texts commit_reservation
         commit_manifest commit_record read_local_witness get_node_status search_shards ping_search
         reserve_number store_model read_witness adopt_record read_model store_features read_segment
@@ -103,17 +105,17 @@ NODE_METHODS = {
         review_access_request decide_access_request list_access_requests ping_node forward_call
         open_export read_export close_export import_entries erase_dead_rows find_padded_ids
         await_positions exchange_policy_copy update_policy_copy read_erasure_scope
-        update_recovery restore_policy
+        update_recovery restore_policy read_placement resize_site
     """,
-    "foreign_node": "read_member_model",
+    "foreign_node": "read_member_model read_placement",
     "foreign_gateway": """
-        search_site search_site_bulk ping_search await_retirement read_member_model
+        search_site search_site_bulk ping_search await_retirement read_member_model read_placement
         submit_access_request read_own_access_request list_own_access_requests list_own_requesters
     """,
     "coordinator": """
         abandon_versions finish_witness_repair
         get_site_progress run_round_step read_masked_update store_vocabulary
-        end_round fence_versions ping_node forward_call
+        read_placement end_round fence_versions ping_node forward_call
         reserve_number store_model read_witness adopt_record read_model
     """,
 }

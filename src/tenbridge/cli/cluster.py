@@ -46,6 +46,10 @@ def start_cluster(
     shards: Annotated[int | None, typer.Option(help="Shards per site.", show_default="8")] = None,
     replicas: Annotated[int | None, typer.Option(help="Replicas per shard.", show_default="3")] = None,
     nodes_per_site: Annotated[int | None, typer.Option(help="Nodes per site.", show_default="3")] = None,
+    spares_per_site: Annotated[
+        int | None,
+        typer.Option(help="Further nodes per site, which take over from dead ones.", show_default="0"),
+    ] = None,
     gateways_per_site: Annotated[
         str | None,
         typer.Option(metavar="N[,N...]", help="Gateways per site; the last count repeats.", show_default="1"),
@@ -67,6 +71,7 @@ def start_cluster(
         "shards": shards,
         "replicas": replicas,
         "nodes_per_site": nodes_per_site,
+        "spares_per_site": spares_per_site,
         "gateways_per_site": None if gateways_per_site is None else _parse_gateway_counts(gateways_per_site),
         "coordinators": coordinators,
         "registry": registry,

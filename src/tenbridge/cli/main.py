@@ -20,6 +20,7 @@ from tenbridge.cli import (
     policy,
     provision,
     replacement,
+    resize,
     restart,
     search,
     servers,
@@ -43,6 +44,8 @@ app.add_typer(backup.app, name="backup")
 cluster.app.add_typer(backup.cluster_app)
 cluster.app.add_typer(replacement.cluster_app)
 provision.app.add_typer(replacement.provision_app)
+cluster.app.add_typer(resize.cluster_app)
+provision.app.add_typer(resize.provision_app)
 app.add_typer(cluster.app, name="cluster")
 app.add_typer(policy.app, name="policy")
 app.add_typer(tokens.app, name="token")

@@ -17,6 +17,7 @@ if TYPE_CHECKING:
     from tenbridge.protocol.api import StatusResponse
     from tenbridge.protocol.coordinator_api import CoordinatorStatus
     from tenbridge.protocol.overview import ConsortiumOverview
+    from tenbridge.protocol.placement import PlacementStatus
     from tenbridge.protocol.status import BuildProgress
 
 T = TypeVar("T")
@@ -104,9 +105,18 @@ def print_sites(sites: Sequence["StatusResponse"]) -> None:
     for site in sites:
         for problem in site.problems:
             print_text(f"{site.site}: {problem}")
+        if site.placement is not None and site.placement.is_moving:
+            print_text(f"{site.site}: {describe_moves(site.placement)}")
         for build in site.builds:
             for blocker in build.blockers:
                 print_text(f"{site.site}: version {build.version} waits for: {blocker}")
+
+
+def describe_moves(placement: "PlacementStatus") -> str:
+    finish = _format_finish(placement.estimated_remaining_s) or "unknown"
+    progress = f"{int(100 * placement.fraction)}% done, {len(placement.moves)} left"
+    text = f"moving replicas: {progress}. Estimated finish: {finish}."
+    return f"{text} Waiting because {'; '.join(placement.blockers)}." if placement.blockers else text
 
 
 def print_reports(status: "CoordinatorStatus | ConsortiumOverview") -> None:

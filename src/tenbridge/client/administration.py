@@ -21,6 +21,7 @@ from tenbridge.protocol.admin_api import (
     TokenResponse,
     TokenSummary,
 )
+from tenbridge.protocol.placement import SitePlacement
 
 
 def get_policy(session: Session, /) -> Operation[PolicyResponse]:
@@ -70,6 +71,18 @@ def change_policy(
         if_closure_id=if_closure_id,
     )
     return session.fetch_json(create_write("PATCH", "/v1/policy", encode_json(change)), PolicyResponse)
+
+
+def resize_site(
+    session: Session, /, addresses: Mapping[str, str], spare_count: int = 0
+) -> Operation[SitePlacement]:
+    """Start to move the replicas to the nodes with these names and addresses, and remove all other nodes.
+
+    `spare_count` of them hold no replica. `get_status().placement` has the progress.
+    """
+    nodes = [{"name": name, "address": address} for name, address in addresses.items()]
+    body = encode_json({"nodes": nodes, "spare_count": spare_count})
+    return session.fetch_json(create_write("PUT", "/v1/nodes", body), SitePlacement)
 
 
 def create_token(

@@ -6,6 +6,7 @@ from typing import Annotated, ClassVar, Literal
 from msgspec import Meta
 
 from tenbridge.config import OPERATOR, Address, Name, Section, split_address
+from tenbridge.protocol.placement import MOVABLE_REPLICA_COUNT
 
 Role = Literal["node", "gateway", "coordinator", "etcd"]
 
@@ -88,10 +89,13 @@ class OrganisationDescription(Section, frozen=True, kw_only=True):
 
 
 class SiteDescription(OrganisationDescription, frozen=True, kw_only=True):
+    """`spare_count` of the `nodes` hold no replica. At first they are the last ones."""
+
     name: Name
     shard_count: Annotated[int, Meta(ge=1, le=64)] = 8
     replica_count: Annotated[int, Meta(ge=1, le=3)] = 3
     nodes: Annotated[tuple[NodeDescription, ...], Meta(min_length=1)]
+    spare_count: Annotated[int, Meta(ge=0)] = 0
     gateways: Annotated[tuple[GatewayDescription, ...], Meta(min_length=1)]
     train: bool | None = None
     excluded_terms: tuple[str, ...] | None = None
@@ -103,6 +107,8 @@ class SiteDescription(OrganisationDescription, frozen=True, kw_only=True):
     def __post_init__(self) -> None:
         if self.name == OPERATOR:
             raise ValueError(f"name={self.name!r} is reserved for the operator")
+        if self.spare_count and self.replica_count != MOVABLE_REPLICA_COUNT:
+            raise ValueError(f"spare_count={self.spare_count} needs replica_count={MOVABLE_REPLICA_COUNT}")
 
 
 class OperatorDescription(OrganisationDescription, frozen=True, kw_only=True):

@@ -12,7 +12,7 @@ from pathlib import Path
 
 import msgspec
 
-from tenbridge.cluster.descriptions import EtcdDescription
+from tenbridge.cluster.descriptions import EtcdDescription, SiteDescription
 from tenbridge.cluster.etcd import EtcdMembership
 from tenbridge.cluster.layout import Layout, LocalProcess, Topology, create_layout
 from tenbridge.cluster.organisation import CONFIG_FILE, PUBLIC_MODE
@@ -79,9 +79,27 @@ class Launcher:
 
     def start_process(self, name: str, timeout_s: float = START_TIMEOUT_S) -> None:
         """Start process `name` unless it is running, and wait until it listens."""
+        self.start_processes([name], timeout_s)
+
+    def start_processes(self, names: Sequence[str], timeout_s: float = START_TIMEOUT_S) -> None:
         load_cluster_state(self.directory)
         layout = self.load_layout()
-        self._start_processes(layout, [layout.get_process(name)], timeout_s)
+        self._start_processes(layout, list(map(layout.get_process, names)), timeout_s)
+
+    def update_site(self, site: SiteDescription) -> None:
+        """Record the nodes of `site` and their shards. The absent ones must have stopped."""
+        with self.hold_lock("cluster"):
+            layout, state = self.load_layout(), load_cluster_state(self.directory)
+            sites = tuple(site if each.name == site.name else each for each in layout.sites)
+            layout = msgspec.structs.replace(layout, sites=sites)
+            processes = {process.name: process for process in layout.list_processes()}
+            state.processes = [
+                processes[record.name].create_record(record.pid) if record.site == site.name else record
+                for record in state.processes
+                if record.name in processes
+            ]
+            self._save_state(state)
+            write_atomically(self.directory / _LAYOUT_FILE, encode_config(layout))
 
     def stop_processes(
         self, names: Sequence[str] | None = None, grace_period_s: float = STOP_GRACE_PERIOD_S
@@ -159,7 +177,7 @@ class Launcher:
             if is_new_cluster:
                 self._spawn_process(process, build_etcd_command(layout.operator, member))
             else:
-                with self._hold_lock("etcd"):
+                with self.hold_lock("etcd"):
                     self._restart_etcd_member(layout, process, member, timeout_s)
 
     def _restart_etcd_member(
@@ -187,7 +205,7 @@ class Launcher:
         self._spawn_process(process, [*command, "--initial-cluster-state=existing"])
 
     def _spawn_process(self, process: LocalProcess, command: Sequence[str]) -> None:
-        with self._hold_lock("cluster"):
+        with self.hold_lock("cluster"):
             state = load_cluster_state(self.directory)
             for record in state.processes:
                 if (
@@ -260,7 +278,7 @@ class Launcher:
         write_atomically(self.directory / STATE_FILE, msgspec.json.format(msgspec.json.encode(state)) + b"\n")
 
     @contextmanager
-    def _hold_lock(self, name: str) -> Iterator[None]:
+    def hold_lock(self, name: str) -> Iterator[None]:
         with (self.directory / f"{name}.lock").open("w") as file:
             fcntl.flock(file, fcntl.LOCK_EX)
             yield

@@ -16,8 +16,13 @@ from tenbridge.cluster.descriptions import (
     ProcessDescription,
     SiteDescription,
 )
-from tenbridge.cluster.organisation import CA_FILE, CONSORTIUM_FILE, PUBLIC_MODE, OrganisationDirectory
-from tenbridge.cluster.placement import place_shards
+from tenbridge.cluster.organisation import (
+    CA_FILE,
+    CONSORTIUM_FILE,
+    ENTRY_FILE,
+    PUBLIC_MODE,
+    OrganisationDirectory,
+)
 from tenbridge.cluster.ports import LOOPBACK_HOST, PortReservation
 from tenbridge.cluster.provisioning import (
     OPERATOR_TOKEN_ROLE,
@@ -26,9 +31,10 @@ from tenbridge.cluster.provisioning import (
     provision_site,
 )
 from tenbridge.cluster.state import ClusterState, CoordinatorAccess, ProcessRecord, SiteAccess
-from tenbridge.config import OPERATOR, Section, Settings, encode_config, split_address
+from tenbridge.config import OPERATOR, Section, Settings, SiteEntry, encode_config, load_config, split_address
 from tenbridge.errors import ConfigurationError
 from tenbridge.files import write_atomically
+from tenbridge.protocol.placement import MOVABLE_REPLICA_COUNT
 
 _GatewayCount = Annotated[int, Meta(ge=1, le=32)]
 
@@ -40,6 +46,7 @@ class Topology(Section, frozen=True, kw_only=True):
     shards: Annotated[int, Meta(ge=1, le=64)] = 8
     replicas: Annotated[int, Meta(ge=1, le=3)] = 3
     nodes_per_site: Annotated[int, Meta(ge=1, le=24)] = 3
+    spares_per_site: Annotated[int, Meta(ge=0, le=24)] = 0
     gateways_per_site: _GatewayCount | Annotated[tuple[_GatewayCount, ...], Meta(min_length=1)] = 1
     coordinators: Annotated[int, Meta(ge=1, le=5)] = 1
     registry: Literal["sqlite", "etcd"] | None = None
@@ -49,6 +56,8 @@ class Topology(Section, frozen=True, kw_only=True):
             msgspec.structs.force_setattr(self, "registry", "etcd" if self.coordinators > 1 else "sqlite")
         if self.registry == "sqlite" and self.coordinators > 1:
             raise ValueError(f"coordinators={self.coordinators} cannot share registry=sqlite; use etcd")
+        if self.spares_per_site and self.replicas != MOVABLE_REPLICA_COUNT:
+            raise ValueError(f"spares_per_site={self.spares_per_site} needs replicas={MOVABLE_REPLICA_COUNT}")
         if not self.replicas <= self.nodes_per_site <= self.shards * self.replicas:
             raise ValueError(
                 f"nodes_per_site={self.nodes_per_site} must be between replicas={self.replicas} "
@@ -70,7 +79,6 @@ class Topology(Section, frozen=True, kw_only=True):
 class LocalProcess(NamedTuple):
     description: ProcessDescription
     organisation: SiteDescription | OperatorDescription
-    shards: tuple[int, ...]
     log_file: Path
 
     @property
@@ -89,6 +97,13 @@ class LocalProcess(NamedTuple):
     def ports(self) -> list[int]:
         return [split_address(address)[1] for address in self.description.addresses]
 
+    def read_shards(self) -> list[int]:
+        """Return the shards as of the provisioning or the last resize."""
+        if self.description.role != "node":
+            return []
+        entry = load_config(self.kit_directory / ENTRY_FILE, SiteEntry)
+        return [shard for node in entry.nodes if node.name == self.name for shard in node.shards]
+
     def create_record(self, pid: int) -> ProcessRecord:
         return ProcessRecord(
             name=self.name,
@@ -96,7 +111,7 @@ class LocalProcess(NamedTuple):
             site=None if self.organisation.name == OPERATOR else self.organisation.name,
             pid=pid,
             data_directory=str(self.data_directory),
-            shards=list(self.shards),
+            shards=self.read_shards(),
             addresses=list(self.description.addresses),
             kit_directory=str(self.kit_directory),
             log_file=str(self.log_file),
@@ -104,7 +119,7 @@ class LocalProcess(NamedTuple):
 
 
 class Layout(Section, frozen=True, kw_only=True):
-    """Fixed when the cluster is created."""
+    """`topology` is that of the cluster's creation. A resize changes the nodes in `sites`."""
 
     directory: Path
     topology: Topology
@@ -113,12 +128,9 @@ class Layout(Section, frozen=True, kw_only=True):
 
     def list_processes(self) -> list[LocalProcess]:
         """Return all processes in start order."""
-        topology = self.topology
-        placement = place_shards(topology.shards, topology.replicas, topology.nodes_per_site)
-        shards = {node.name: placement[index] for site in self.sites for index, node in enumerate(site.nodes)}
         organisations: list[SiteDescription | OperatorDescription] = [self.operator, *self.sites]
         processes = [
-            LocalProcess(process, organisation, shards.get(process.name, ()), self._get_log_file(process))
+            LocalProcess(process, organisation, self._get_log_file(process))
             for organisation in organisations
             for process in organisation.processes
         ]
@@ -130,6 +142,12 @@ class Layout(Section, frozen=True, kw_only=True):
             if process.name == name:
                 return process
         raise ConfigurationError(f"name={name!r} is not a process of the cluster in {self.directory}")
+
+    def get_site(self, name: str) -> SiteDescription:
+        return next(site for site in self.sites if site.name == name)
+
+    def get_organisation_directory(self, organisation: str) -> OrganisationDirectory:
+        return _get_organisation_directory(self.directory, organisation)
 
     def provision_cluster(self, settings: Settings) -> ClusterState:
         """Write all credentials and configuration files. All kits share one consortium file."""
@@ -158,7 +176,8 @@ class Layout(Section, frozen=True, kw_only=True):
 
 def create_layout(directory: Path, topology: Topology, reservation: PortReservation) -> Layout:
     port_count = sum(
-        topology.nodes_per_site + topology.get_gateway_count(index) for index in range(topology.sites)
+        topology.nodes_per_site + topology.spares_per_site + topology.get_gateway_count(index)
+        for index in range(topology.sites)
     )
     port_count += 2 * (topology.coordinators + topology.etcd_member_count)
     addresses = (f"{LOOPBACK_HOST}:{port}" for port in reservation.allocate_ports(port_count))
@@ -192,8 +211,9 @@ def _describe_site(
         replica_count=topology.replicas,
         nodes=tuple(
             NodeDescription(name=f"{name}-node-{index}", address=next(addresses))
-            for index in range(topology.nodes_per_site)
+            for index in range(topology.nodes_per_site + topology.spares_per_site)
         ),
+        spare_count=topology.spares_per_site,
         gateways=tuple(
             GatewayDescription(name=f"{name}-gateway-{index}", address=next(addresses))
             for index in range(topology.get_gateway_count(site_index))

@@ -31,7 +31,6 @@ from tenbridge.cluster.organisation import (
     SIGNING_KEY_FILE,
     OrganisationDirectory,
 )
-from tenbridge.cluster.placement import place_shards
 from tenbridge.cluster.services import write_unit_file
 from tenbridge.config import (
     ALL_ROLES,
@@ -52,6 +51,7 @@ from tenbridge.config import (
 )
 from tenbridge.errors import ConfigurationError
 from tenbridge.files import write_atomically
+from tenbridge.placement.layout import place_shards
 from tenbridge.security.certificates import get_subject_attribute
 from tenbridge.security.tls import load_authorities
 
@@ -59,20 +59,28 @@ OPERATOR_TOKEN_ROLE: TokenRole = "admin"
 
 
 def provision_site(
-    site: SiteDescription, directory: OrganisationDirectory, consortium_file: Path = Path(CONSORTIUM_FILE)
+    site: SiteDescription,
+    directory: OrganisationDirectory,
+    consortium_file: Path = Path(CONSORTIUM_FILE),
+    *,
+    changes_nodes: bool = False,
 ) -> SiteEntry:
-    """Create a site's authority, tokens and kits. `consortium_file` is relative to each kit."""
-    check_site_description(site, directory)
+    """Create a site's authority, tokens and kits. `consortium_file` is relative to each kit.
+
+    With `changes_nodes`, the entry also keeps the nodes that are leaving the site.
+    """
+    check_site_description(site, directory, changes_nodes=changes_nodes)
+    ca_certificate = directory.ensure_authority(site.name)
+    previous = load_config(directory.entry_file, SiteEntry) if directory.entry_file.exists() else None
     entry = SiteEntry(
         name=site.name,
-        ca_certificate=directory.ensure_authority(site.name),
+        ca_certificate=ca_certificate,
         shard_count=site.shard_count,
-        nodes=_create_node_entries(site),
+        nodes=_create_node_entries(site, previous, changes_nodes),
         revoked_serials=directory.list_revoked_serials(),
+        placement_revision=previous.placement_revision if previous else 0,
     )
-    if directory.entry_file.exists():
-        _check_same_placement(load_config(directory.entry_file, SiteEntry), entry.nodes)
-    else:
+    if previous is None:
         # Before any certificate is issued, so that an interrupted first run can be resumed.
         directory.write_entry(entry)
     tokens = directory.ensure_tokens(ALL_ROLES, site.gateways)
@@ -102,14 +110,19 @@ def provision_site(
 
 
 def check_site_description(
-    site: SiteDescription, directory: OrganisationDirectory, replaced_name: str | None = None
+    site: SiteDescription,
+    directory: OrganisationDirectory,
+    replaced_name: str | None = None,
+    *,
+    changes_nodes: bool = False,
 ) -> None:
     """Refuse `site` without changing `directory`. The description of `replaced_name` may differ."""
     _check_distinct_processes(site.processes)
-    nodes = _create_node_entries(site)
+    previous = None
     if directory.entry_file.exists() and directory.list_kits():
         directory.check_owner(site.name)
-        _check_same_placement(load_config(directory.entry_file, SiteEntry), nodes)
+        previous = load_config(directory.entry_file, SiteEntry)
+    _create_node_entries(site, previous, changes_nodes)
     for process in site.processes:
         if process.name != replaced_name:
             directory.check_kit_description(site, process)
@@ -117,11 +130,31 @@ def check_site_description(
             load_config(config_file, NodeConfig if process.role == "node" else GatewayConfig)
 
 
-def _create_node_entries(site: SiteDescription) -> tuple[NodeEntry, ...]:
-    placement = place_shards(site.shard_count, site.replica_count, len(site.nodes))
+def _create_node_entries(
+    site: SiteDescription, previous: SiteEntry | None, changes_nodes: bool
+) -> tuple[NodeEntry, ...]:
+    """Only the running site moves shards, so they are those of the `previous` entry."""
+    layout = place_shards(site.shard_count, site.replica_count, len(site.nodes) - site.spare_count)
+    addresses = {node.name: node.address for node in site.nodes}
+    shards = dict(zip(addresses, layout + ((),) * site.spare_count, strict=True))
+    if previous is None:
+        return tuple(NodeEntry(name=name, address=addresses[name], shards=shards[name]) for name in addresses)
+    previous_shards = {node.name: node.shards for node in previous.nodes}
+    if (previous.shard_count, len(previous.get_replica_nodes(0))) != (site.shard_count, site.replica_count):
+        is_same = False
+    elif changes_nodes or previous.placement_revision:
+        is_same = changes_nodes or previous_shards.keys() == addresses.keys()
+    else:
+        is_same = previous_shards == shards
+    if not is_same:
+        raise ConfigurationError(
+            f"site={previous.name!r} was provisioned with shards={previous_shards}, but the description "
+            f"gives shards={shards}; shards cannot move between node names, except by `tenbridge provision "
+            "resize`, which keeps shard_count and replica_count"
+        )
     return tuple(
-        NodeEntry(name=node.name, address=node.address, shards=shards)
-        for node, shards in zip(site.nodes, placement, strict=True)
+        msgspec.structs.replace(node, address=addresses.get(node.name, node.address))
+        for node in previous.nodes
     )
 
 
@@ -235,7 +268,7 @@ def install_consortium(directory: OrganisationDirectory, consortium: Consortium)
         is_unchanged = assemble_consortium(own_entry, consortium.sites, consortium.settings) == consortium
     else:
         _check_distinct("site", [site.name for site in consortium.sites])
-        is_unchanged = consortium.get_site(organisation) == own_entry
+        is_unchanged = own_entry.is_described_by(consortium.get_site(organisation))
     if not is_unchanged:
         raise ConfigurationError(
             f"the consortium file's entry for {organisation!r} differs from {directory.entry_file}"
@@ -339,15 +372,6 @@ def _check_site_entry(site: SiteEntry) -> None:
         if (organisation := get_subject_attribute(authority, NameOID.ORGANIZATION_NAME)) != site.name:
             raise ConfigurationError(f"site={site.name!r}: ca_certificate belongs to {organisation!r}")
     site.check_placement()
-
-
-def _check_same_placement(previous: SiteEntry, nodes: Sequence[NodeEntry]) -> None:
-    previous_shards, shards = ({node.name: node.shards for node in each} for each in (previous.nodes, nodes))
-    if shards != previous_shards:
-        raise ConfigurationError(
-            f"site={previous.name!r} was provisioned with shards={previous_shards}, but the description "
-            f"gives shards={shards}; shards cannot move between node names"
-        )
 
 
 def _check_distinct_processes(processes: Sequence[ProcessDescription | NodeEntry | CoordinatorEntry]) -> None:

@@ -11,9 +11,12 @@ from tenbridge.protocol.api import StatusResponse
 
 
 class ReadinessProbe:
-    """Asks each gateway until it has been ready once."""
+    """Asks each gateway until it has been ready once. With `awaits_moves`, no replica may be moving."""
 
-    def __init__(self, tokens_by_url: Mapping[str, str], ca_file: Path) -> None:
+    def __init__(
+        self, tokens_by_url: Mapping[str, str], ca_file: Path, *, awaits_moves: bool = False
+    ) -> None:
+        self._awaits_moves = awaits_moves
         self._tokens = dict(tokens_by_url)
         context = ssl.create_default_context(cafile=ca_file)
         self._http = httpx.Client(verify=context, timeout=5, trust_env=False)
@@ -41,6 +44,8 @@ class ReadinessProbe:
             status = msgspec.json.decode(response.content, type=StatusResponse)
         except ValueError as error:
             return f"/v1/status is not the response of a gateway: {error}"
+        if self._awaits_moves and status.placement and status.placement.is_moving:
+            return "replicas are moving, which restarts nodes too"
         # Not `healthy`: another site's block or outage must not prevent this site's start or restart.
         if status.replicas_healthy and status.active_version is not None:
             return None

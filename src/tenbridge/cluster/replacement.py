@@ -8,13 +8,14 @@ import msgspec
 from tenbridge.client import Client
 from tenbridge.cluster.descriptions import SiteDescription
 from tenbridge.cluster.launcher import Launcher
-from tenbridge.cluster.organisation import CONFIG_FILE, CONSORTIUM_FILE, OrganisationDirectory
+from tenbridge.cluster.organisation import CONFIG_FILE, CONSORTIUM_FILE, ENTRY_FILE, OrganisationDirectory
 from tenbridge.cluster.provisioning import (
     check_consortium_trust,
     check_site_description,
     install_consortium,
     provision_site,
 )
+from tenbridge.cluster.resizing import open_admin_client
 from tenbridge.cluster.restore import discard_shard_data
 from tenbridge.cluster.rotation import revoke_certificates
 from tenbridge.cluster.state import load_cluster_state
@@ -22,6 +23,7 @@ from tenbridge.config import Consortium, SiteEntry, load_config
 from tenbridge.errors import ConfigurationError, ConflictError
 from tenbridge.files import write_atomically
 from tenbridge.protocol.api import StatusResponse
+from tenbridge.protocol.placement import SitePlacement
 from tenbridge.protocol.status import ReplicaStatus
 from tenbridge.storage.generation import read_clock_generation
 
@@ -70,7 +72,7 @@ def replace_local_node(launcher: Launcher, name: str, *, accept_data_loss: bool,
     if process is None:
         raise ConfigurationError(f"name={name!r} is not a node of the cluster in {launcher.directory}")
     access = state.get_site(process.site)
-    site = load_config(Path(state.consortium_file), Consortium).get_site(access.name)
+    site = load_config(Path(process.kit_directory, ENTRY_FILE), SiteEntry)
     with Client(access.gateway_urls, access.tokens["admin"], state.ca_file) as client:
         config_changes = _plan_replacement(client, site, name, accept_data_loss)
     launcher.stop_processes([name], grace_period_s=0)
@@ -94,8 +96,7 @@ def replace_deployed_node(
     check_site_description(description, directory, replaced_name=name)
     other_sites = tuple(site for site in consortium.sites if site.name != description.name)
     check_consortium_trust(directory, msgspec.structs.replace(consortium, sites=other_sites))
-    urls = [gateway.url for gateway in description.gateways]
-    with Client(urls, directory.load_tokens().secrets["admin"], directory.ca_file) as client:
+    with open_admin_client(description, directory) as client:
         config_changes = _plan_replacement(client, previous, name, accept_data_loss)
     _update_config(kit, config_changes | {"listen_address": node.get_listen_address(node.address)})
     directory.discard_identity(name)
@@ -177,6 +178,12 @@ def _plan_replacement(client: Client, site: SiteEntry, name: str, accept_data_lo
     Shard 0 may be unavailable until the replacement runs, so the replacement itself closes the site.
     """
     status = client.get_status()
+    if status.placement is not None:
+        site = SitePlacement(
+            status.placement.revision, site.shard_count, status.placement.nodes
+        ).update_entry(site)
+    if name not in [node.name for node in status.nodes]:
+        raise ConflictError(f"name={name!r} is no longer a node of site={site.name!r}")
     own_replicas = next(node.replicas for node in status.nodes if node.name == name)
     if any(replica.caught_up for replica in own_replicas):
         raise ConflictError(f"name={name!r} is serving; stop it first if it must be replaced")

@@ -30,7 +30,7 @@ def restart_site(
 
     def wait_until_healthy(event: str) -> None:
         tokens = {gateway.url: token for gateway in site.gateways}
-        with closing(ReadinessProbe(tokens, ca_file)) as probe:
+        with closing(ReadinessProbe(tokens, ca_file, awaits_moves=True)) as probe:
             poll_until(lambda: probe.find_blocker() is None, timeout_s, _POLL_INTERVAL_S)
             if (blocker := probe.find_blocker()) is not None:
                 raise DeadlineExceededError(

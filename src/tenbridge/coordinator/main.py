@@ -22,6 +22,7 @@ from tenbridge.coordinator.service import CoordinatorService
 from tenbridge.errors import ConfigurationError
 from tenbridge.operations.metrics import ProcessMonitor
 from tenbridge.operations.reloading import Reloader
+from tenbridge.placement.following import PlacementFollower
 from tenbridge.protocol.backup import READ_VERSION_HISTORY
 from tenbridge.protocol.overview import GET_OVERVIEW
 from tenbridge.protocol.versions import READ_COORDINATOR_MODEL
@@ -77,6 +78,7 @@ async def serve(
         resources.push_async_callback(tasks.close)
         reloader = Reloader(config_path, config, network, tasks)
         reloader.has_failed = earlier_files is not None
+        PlacementFollower(network, config.data_directory, tasks)
 
         context = CoordinatorContext(config.name, consortium, network, models, signing_key)
         service = CoordinatorService(context, registry)

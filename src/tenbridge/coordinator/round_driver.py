@@ -318,7 +318,7 @@ class _PhaseDriver:
         # The first peer of a site runs its steps.
         self.peers = {
             site: sorted(
-                network.get_site(site).peers,
+                network.get_site(site).serving_peers,
                 key=lambda peer: (peer.name in attempt.avoided_nodes, not peer.is_connected),
             )
             for site in members

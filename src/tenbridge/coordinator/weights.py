@@ -108,7 +108,7 @@ class WeightsFetcher:
         silent_names = download_error.fields.get("silent_sources", ())
         sites = set()
         for site in self._context.consortium.sites:
-            nodes = site.get_replica_nodes(0)
+            nodes = self._context.network.get_site(site.name).entry.get_replica_nodes(0)
             if 2 * sum(node.name in silent_names for node in nodes) <= len(nodes):
                 sites.add(site.name)
         return sites

@@ -9,7 +9,7 @@ from typing import Self
 import msgspec
 from prometheus_client import CollectorRegistry
 
-from tenbridge.audit.log import AuditRecorder
+from tenbridge.audit.log import AuditLog, AuditRecorder
 from tenbridge.audit.origins import SearchAuditor
 from tenbridge.config import Consortium, GatewayConfig
 from tenbridge.errors import TenbridgeError
@@ -31,6 +31,7 @@ from tenbridge.gateway.search.term_policy import TermPolicy
 from tenbridge.gateway.search.versions import VersionTracker
 from tenbridge.gateway.writes.bodies import Budget
 from tenbridge.operations.reloading import Reloader
+from tenbridge.placement.following import PlacementFollower
 from tenbridge.protocol.admin_api import AuditQuery
 from tenbridge.protocol.audit import AuditChunk
 from tenbridge.protocol.status import ProcessFigures
@@ -60,6 +61,7 @@ class GatewayProcess(ABC):
         network = self.network = Network(config, consortium)
         tasks = self.tasks = TaskSet()
         self.reloader = Reloader(config_path, config, network, tasks)
+        PlacementFollower(network, config.data_directory, tasks, writes_file=isinstance(audit, AuditLog))
         site = self.site = network.get_site(consortium.get_site(config.site).name)
         versions = self.versions = VersionTracker(Verifier(consortium.signing_public_key))
         self.registry = CollectorRegistry()
@@ -68,6 +70,7 @@ class GatewayProcess(ABC):
         engine = self.engine = SearchEngine(
             network, consortium, versions, term_policy.allows_terms, metrics, tasks
         )
+        network.on_routes_change = engine.update_site_routes
         self.named_tokens = NamedTokens(site, tasks)
 
         def count_search_error(error: TenbridgeError) -> None:

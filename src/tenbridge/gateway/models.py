@@ -6,6 +6,7 @@ import random
 from collections.abc import Awaitable, Callable
 from functools import partial
 from pathlib import Path
+from weakref import WeakSet
 
 from tenbridge.encoder.loading import load_encoder
 from tenbridge.errors import UnavailableError
@@ -88,21 +89,18 @@ class ModelSlots(EncoderSlots):
         self._is_loaded_by_children = is_loaded_by_children
         self._select_member_sources = select_member_sources
         self._disk_failure: str | None = None
-        self._heartbeat_events = {peer: asyncio.Event() for peer in site.peers}
+        self._heartbeat_events = WeakSet[asyncio.Event]()
         self._record_file.restore_record(versions.adopt_record)
 
     def start(self, tasks: TaskSet) -> None:
-        for peer, event in self._heartbeat_events.items():
-            send_heartbeat = partial(self._send_heartbeat, peer)
-            tasks.run_periodically(
-                send_heartbeat,
-                HEARTBEAT_INTERVAL_S,
-                f"heartbeat to {peer.name}",
-                event,
-                HEARTBEAT_RETRY_INTERVAL_S,
-            )
+        self._site.run_for_each_peer(tasks, self._start_heartbeats)
         tasks.run_periodically(self._repair_weights, REPAIR_INTERVAL_S, "repair weights")
         super().start(tasks)
+
+    def _start_heartbeats(self, peer: Peer, tasks: TaskSet) -> None:
+        self._heartbeat_events.add(event := asyncio.Event())
+        send_heartbeat, name = partial(self._send_heartbeat, peer), f"heartbeat to {peer.name}"
+        tasks.run_periodically(send_heartbeat, HEARTBEAT_INTERVAL_S, name, event, HEARTBEAT_RETRY_INTERVAL_S)
 
     async def _load_models(self) -> None:
         try:
@@ -146,5 +144,5 @@ class ModelSlots(EncoderSlots):
     async def _load_model(self, sha256: str) -> None:
         await super()._load_model(sha256)
         logger.info("loaded the model with sha256=%s", sha256)
-        for event in self._heartbeat_events.values():
+        for event in self._heartbeat_events:
             event.set()

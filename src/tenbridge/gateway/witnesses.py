@@ -3,18 +3,14 @@
 import asyncio
 import logging
 import random
-import zlib
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
-from typing import Generic, TypeVar
 
 import msgspec
 
 from tenbridge.clock import read_clock
 from tenbridge.errors import TenbridgeError
-from tenbridge.files import write_atomically
 from tenbridge.protocol.data_loss import (
     AWAIT_POSITIONS,
     POSITION_WAIT_S,
@@ -26,11 +22,10 @@ from tenbridge.protocol.forwarding import FORWARD_CALL, ForwardRequest
 from tenbridge.protocol.method import Empty
 from tenbridge.protocol.policy import READ_POLICY
 from tenbridge.service import TaskSet
+from tenbridge.storage.state_file import StateFile
 from tenbridge.transport.network import Peer, SiteClient
 
 logger = logging.getLogger(__name__)
-
-T = TypeVar("T")
 
 # Bounds the calls to each node under continuous writes.
 POSITION_INTERVAL_S = 0.05
@@ -42,57 +37,30 @@ POSITION_TIMEOUT_S = POSITION_WAIT_S + CALL_TIMEOUT_S
 # Outlasts an election in shard 0.
 COPY_TIMEOUT_S = 10.0
 DISK_TIMEOUT_S = 2.0
-_CHECKSUM_BYTES = 4
-
-
-class _ChecksummedFile(Generic[T]):
-    """`value` is None while the file is absent or damaged."""
-
-    def __init__(self, path: Path, value_type: type[T]) -> None:
-        self.value: T | None = None
-        self._path = path
-        # One thread keeps the writes in order, also after a caller's timeout.
-        self._executor = ThreadPoolExecutor(1, path.name)
-        if path.exists():
-            content = path.read_bytes()
-            if _add_checksum(payload := content[_CHECKSUM_BYTES:]) == content and payload:
-                with suppress(msgspec.ValidationError):
-                    self.value = msgspec.msgpack.decode(payload, type=value_type)
-            if self.value is None:
-                logger.warning("ignoring the corrupt file %s", path)
-
-    async def save_value(self, value: T) -> None:
-        if value != self.value:
-            await asyncio.get_running_loop().run_in_executor(
-                self._executor, write_atomically, self._path, _add_checksum(msgspec.msgpack.encode(value))
-            )
-            self.value = value
-
-
-def _add_checksum(payload: bytes) -> bytes:
-    return zlib.crc32(payload).to_bytes(_CHECKSUM_BYTES) + payload
 
 
 class PositionWitness:
     """Follows the highest committed position of each shard. See `node/state/positions.py`."""
 
     def __init__(self, directory: Path, site: SiteClient, tasks: TaskSet) -> None:
-        file = _ChecksummedFile(directory / "positions", PositionReport)
+        file = StateFile(directory / "positions", PositionReport)
         report = file.value or PositionReport()
         self._positions, self._restore_time_ms = dict(report.positions), report.restore_time_ms
-        for peer in site.peers:
-            failure_event = asyncio.Event()
-            tasks.spawn(
-                self._forward_reports(peer, site, failure_event), f"forward the log positions to {peer.name}"
-            )
-            tasks.run_periodically(
-                partial(self._await_positions, peer, failure_event),
-                POSITION_INTERVAL_S,
-                f"read the log positions of {peer.name}",
-                retry_s=RETRY_INTERVAL_S,
-            )
+        site.run_for_each_peer(tasks, partial(self._follow_node, site))
         tasks.run_periodically(
             lambda: file.save_value(self._create_report()), SAVE_INTERVAL_S, "save the log positions"
+        )
+
+    def _follow_node(self, site: SiteClient, peer: Peer, tasks: TaskSet) -> None:
+        failure_event = asyncio.Event()
+        tasks.spawn(
+            self._forward_reports(peer, site, failure_event), f"forward the log positions to {peer.name}"
+        )
+        tasks.run_periodically(
+            partial(self._await_positions, peer, failure_event),
+            POSITION_INTERVAL_S,
+            f"read the log positions of {peer.name}",
+            retry_s=RETRY_INTERVAL_S,
         )
 
     def _create_report(self) -> PositionReport:
@@ -137,7 +105,7 @@ class PolicyWitness:
 
     def __init__(self, directory: Path, site: SiteClient, tasks: TaskSet) -> None:
         self._site = site
-        self._file = _ChecksummedFile(directory / "policy", PolicyCopy)
+        self._file = StateFile(directory / "policy", PolicyCopy)
         self._copies = [self._file.value] if self._file.value else []
         self._lock = asyncio.Lock()
         tasks.run_periodically(

@@ -28,7 +28,10 @@ from tenbridge.node.documents.restore import RestoreService
 from tenbridge.node.documents.service import DocumentService
 from tenbridge.node.maintenance.erasure import ErasureService
 from tenbridge.node.maintenance.erasure_pass import Eraser
+from tenbridge.node.maintenance.hosting import ShardHosting
 from tenbridge.node.maintenance.leadership import LeadershipBalancer
+from tenbridge.node.maintenance.placement_control import PlacementController
+from tenbridge.node.maintenance.placement_reports import PlacementReporter
 from tenbridge.node.maintenance.repair import DatabaseRepair, restart_process
 from tenbridge.node.maintenance.scrubbing import VectorScrubber
 from tenbridge.node.maintenance.stalls import StallMonitor
@@ -47,9 +50,11 @@ from tenbridge.node.status import StatusService
 from tenbridge.node.worker.client import WorkerClient
 from tenbridge.operations.metrics import ProcessMonitor
 from tenbridge.operations.reloading import Reloader
+from tenbridge.placement.following import PlacementFollower
 from tenbridge.protocol.audit import READ_AUDIT
 from tenbridge.rollout.signing import Verifier
 from tenbridge.service import TaskSet, run_service
+from tenbridge.storage.placement import list_stored_shards
 from tenbridge.storage.staging import remove_staging_directory
 from tenbridge.transport.network import Network
 
@@ -91,10 +96,14 @@ async def _run_services(
     audit: AuditLog,
     stop_requested: asyncio.Event,
 ) -> bool:
-    """Return whether the process must restart, to replace a corrupt database or to join a generation."""
+    """Return whether the process must restart: for a corrupt database, a generation or other shards."""
     directory, settings = config.data_directory, consortium.settings
     tasks = TaskSet()
     reloader = Reloader(config_path, config, network, tasks)
+    follower = PlacementFollower(network, directory, tasks)
+    if not list_stored_shards(directory):
+        await follower.poll_all_nodes(config.site)
+        await follower.save_placements()
     PlacementRecorder(directory, network.get_site(config.site), tasks)
     shards = LocalShards(network, consortium.get_site(config.site), directory, settings.lease_duration_s)
     budget = BackgroundBudget()
@@ -110,6 +119,8 @@ async def _run_services(
     await asyncio.gather(slots.start(tasks), terms.start(tasks))
     worker = WorkerClient(config.name, tasks)
     loss_guard = DataLossGuard(network, shards, tasks)
+    hosting = ShardHosting(network, follower, shards, slots, loss_guard, directory, tasks, stop_requested.set)
+    PlacementController(network, follower, shards, tasks)
     sampler = SiteSampler(network, shards, loss_guard, budget.create_pacer(settings.round_timeout_s))
     PositionService(network, shards, tasks)
     ReadmissionService(network, shards, tasks)
@@ -123,7 +134,9 @@ async def _run_services(
     sharing.is_build_stalled = stalls.is_build_stalled
     indexes = IndexMaintenance(shards, models, sampler, worker, sharing, tasks)
     eraser = Eraser(shards, slots, indexes, terms, sharing, directory)
-    erasure = ErasureService(network, shards, eraser, audit, directory, settings.erasure_deadline_s, tasks)
+    erasure = ErasureService(
+        network, shards, hosting, eraser, audit, directory, settings.erasure_deadline_s, tasks
+    )
     documents = DocumentService(network, shards, slots, control, loss_guard, budget, tasks)
     LoadLookupService(network, shards)
     BackupService(network, shards, loss_guard, tasks)
@@ -135,13 +148,14 @@ async def _run_services(
     ForeignAccessService(network, audit)
     ShardAccessService(network, shards, loss_guard)
     monitor = ProcessMonitor(directory, network, reloader, audit)
-    StatusService(network, shards, slots, backfill, embedder, erasure, monitor, stalls)
     network.register(READ_AUDIT, lambda _, query: audit.read_chunk(query))
     training_policy = TrainingPolicy(network, reloader.config, shards, tasks)
     training = TrainingService(
         network, reloader.config, network.consortium, training_policy, sampler, worker, models
     )
     reloader.callbacks += [training.apply_config, training_policy.apply_config]
+    reporter = PlacementReporter(network, hosting, shards, slots, control, training, erasure, tasks)
+    StatusService(network, shards, slots, backfill, embedder, erasure, monitor, stalls, reporter)
     leadership = LeadershipBalancer(shards, slots, stalls, tasks)
     VectorScrubber(shards, tasks)
     repair = DatabaseRepair(network, shards, tasks, stop_requested.set)
@@ -162,4 +176,4 @@ async def _run_services(
         await tasks.close()
     if has_failed and not (repair.is_repair_needed() or shards.is_restart_needed):
         raise SystemExit(1)
-    return has_failed or repair.is_restart_requested
+    return has_failed or repair.is_restart_requested or hosting.is_restart_requested

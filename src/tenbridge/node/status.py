@@ -1,6 +1,7 @@
 """Reports the status of this node, and of its site by asking all nodes."""
 
 import asyncio
+import time
 from collections import deque
 
 from msgspec.structs import replace
@@ -10,10 +11,12 @@ from tenbridge.errors import TenbridgeError
 from tenbridge.node.builds.backfill import Backfill
 from tenbridge.node.builds.embedding import RowEmbedder
 from tenbridge.node.maintenance.erasure import ErasureService
+from tenbridge.node.maintenance.placement_reports import PlacementReporter
 from tenbridge.node.maintenance.stalls import StallMonitor
 from tenbridge.node.state.shards import LocalShards, ShardReplica
 from tenbridge.node.state.versions import VersionSlots
 from tenbridge.operations.metrics import ProcessMonitor
+from tenbridge.placement.progress import describe_placement
 from tenbridge.protocol.configuration import ReplicaState
 from tenbridge.protocol.generations import get_generation
 from tenbridge.protocol.method import Empty, Identity
@@ -50,6 +53,7 @@ class StatusService:
         erasure: ErasureService,
         monitor: ProcessMonitor,
         stalls: StallMonitor,
+        reporter: PlacementReporter,
     ) -> None:
         self._name = network.identity.name
         self._site = network.get_site(network.identity.site)
@@ -58,6 +62,7 @@ class StatusService:
         self._backfill = backfill
         self._embedder = embedder
         self._stalls = stalls
+        self._reporter = reporter
         self._erasure = erasure
         self._monitor = monitor
         self._gateways: dict[str, tuple[float, GatewayHeartbeat]] = {}
@@ -79,8 +84,26 @@ class StatusService:
         return replace(progress, closure_revision=self._shards.policy.closure_revision)
 
     async def _get_site_status(self, caller: Identity, request: Empty) -> SiteStatus:
+        """Health and readiness concern only the replicas that serve: no learner, and no spare."""
         reports = await asyncio.gather(*map(self._request_node_status, self._site.peers))
-        return summarize_site(self._site.entry, [report for report in reports if report is not None])
+        nodes = list(filter(None, reports))
+        entry, placement = self._site.entry, self._site.placement
+        served_shards = {node.name: node.shards for node in entry.nodes if node.shards}
+        serving_nodes = [
+            replace(node, replicas=[each for each in node.replicas if each.shard in served_shards[node.name]])
+            for node in nodes
+            if node.name in served_shards
+        ]
+        status = summarize_site(
+            replace(entry, nodes=tuple(node for node in entry.nodes if node.shards)), serving_nodes
+        )
+        placement_reports = {node.name: node.placement for node in nodes if node.placement}
+        is_closed = self._shards.policy.closed_reason is not None
+        return replace(
+            status,
+            nodes=nodes,
+            placement=describe_placement(placement, placement_reports, is_closed, time.time()),
+        )
 
     async def _request_node_status(self, peer: Peer) -> NodeStatus | None:
         if peer.name == self._name:
@@ -133,6 +156,7 @@ class StatusService:
             erasure_overdue_s=self._erasure.overdue_s,
             figures=self._monitor.read_figures(),
             stalls=self._list_stalls(),
+            placement=self._reporter.create_report() if self._site.placement.is_moving else None,
             stalled_versions=[each.version for each in models if self._stalls.is_build_stalled(each.sha256)],
         )
 

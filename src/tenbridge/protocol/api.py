@@ -18,6 +18,7 @@ from tenbridge.limits import (
     MAX_TIMEOUT_MS,
 )
 from tenbridge.protocol.documents import CaseDocument
+from tenbridge.protocol.placement import PlacementStatus
 from tenbridge.protocol.status import BuildProgress, ReplicaStatus
 
 MissingReason = Literal[
@@ -382,6 +383,7 @@ class StatusResponse(Struct, frozen=True, kw_only=True):
     builds: list[BuildProgress]
     problems: list[str]
     nodes: list[NodeSummary]
+    placement: PlacementStatus | None = None
 
 
 class ReadinessResponse(Struct, frozen=True):

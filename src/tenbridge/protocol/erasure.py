@@ -80,6 +80,7 @@ class EraseDeadRowsRequest(Struct, frozen=True):
 
     erasure_id: str
     scope: ErasureScope | None = None
+    placement_revision: int = 0
 
 
 class ErasureProgress(Struct, frozen=True):

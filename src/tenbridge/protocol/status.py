@@ -4,6 +4,7 @@ from msgspec import Struct
 
 from tenbridge.protocol.configuration import Configuration, ReplicaState
 from tenbridge.protocol.method import Caller, Empty, Method
+from tenbridge.protocol.placement import PlacementReport, PlacementStatus
 from tenbridge.protocol.versions import Signed
 
 
@@ -113,6 +114,7 @@ class NodeStatus(Struct, frozen=True, kw_only=True):
     closed_reason: str | None = None
     policy_revision: int = 0
     is_witness_recovering: bool = False
+    placement: PlacementReport | None = None
 
 
 class SiteStatus(Struct, frozen=True, kw_only=True):
@@ -123,6 +125,7 @@ class SiteStatus(Struct, frozen=True, kw_only=True):
     healthy: bool
     problems: list[str]
     nodes: list[NodeStatus]
+    placement: PlacementStatus | None = None
 
 
 class GatewayHeartbeat(Struct, frozen=True):

@@ -39,7 +39,7 @@ def summarize_site(site: SiteEntry, nodes: Sequence[NodeStatus]) -> SiteStatus:
             site=site.name,
             record=signed_record,
             builds=builds,
-            stored_version_count=max(node.stored_version_count for node in nodes),
+            stored_version_count=max((node.stored_version_count for node in nodes), default=0),
             is_witness_recovering=any(node.is_witness_recovering for node in nodes),
             rounded_document_count=round(document_count, 1 - len(str(document_count))),
             lacks_majority=bool(_list_minority_shards(site, nodes)),

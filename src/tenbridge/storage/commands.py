@@ -9,6 +9,7 @@ from tenbridge.protocol.backup import BackupPosition
 from tenbridge.protocol.configuration import ConfigureCommand
 from tenbridge.protocol.data_loss import DataLoss, PolicyCopy
 from tenbridge.protocol.documents import StoredPair, TrainingPair
+from tenbridge.protocol.placement import SitePlacement
 from tenbridge.protocol.policy import SitePolicy, StoredToken, TrainingSettings
 from tenbridge.protocol.restore import RecoveryAction
 from tenbridge.protocol.versions import (
@@ -326,6 +327,13 @@ class RestorePolicyCommand(BaseCommand, tag=73):
     copy: PolicyCopy
 
 
+class SetPlacementCommand(BaseCommand, tag=100):
+    """Has no effect if the shard's placement is newer than `max_revision`."""
+
+    placement: SitePlacement
+    max_revision: int
+
+
 Command = (
     PutCommand
     | PutKeepingFlagsCommand
@@ -370,6 +378,7 @@ Command = (
     | DiscardRowsCommand
     | ImportEntriesCommand
     | RestorePolicyCommand
+    | SetPlacementCommand
 )
 
 encode_command = msgspec.msgpack.Encoder().encode

@@ -1,4 +1,4 @@
-"""The file that names the site and shard count of a node's data. See `node/state/placement.py`."""
+"""The files that name the site and shard count of a node's data, and the nodes that hold each shard."""
 
 import logging
 from pathlib import Path
@@ -7,6 +7,8 @@ import msgspec
 
 from tenbridge.config import SiteEntry
 from tenbridge.files import write_atomically
+from tenbridge.protocol.placement import SitePlacement
+from tenbridge.storage.state_file import StateFile
 
 logger = logging.getLogger(__name__)
 
@@ -30,6 +32,11 @@ def read_placement(data_directory: Path) -> Placement | None:
     except ValueError as error:
         logger.warning("ignoring the corrupt file %s: %s", path, error)
         return None
+
+
+def open_placement_file(data_directory: Path) -> StateFile[dict[str, SitePlacement]]:
+    """It holds, by site, the placements that differ from the provisioned ones."""
+    return StateFile(data_directory / "site-placements", dict[str, SitePlacement])
 
 
 def list_stored_shards(data_directory: Path) -> set[int]:

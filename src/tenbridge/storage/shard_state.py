@@ -20,6 +20,7 @@ from tenbridge.protocol.configuration import Configuration, ConfigureCommand
 from tenbridge.protocol.data_loss import DataLoss
 from tenbridge.protocol.documents import decode_document
 from tenbridge.protocol.generations import GENERATION_DURATION_MS, get_generation
+from tenbridge.protocol.placement import SitePlacement
 from tenbridge.protocol.versions import Manifest, RolloutRecord, Signed
 from tenbridge.rollout.signing import decode_signed
 from tenbridge.rollout.witness import WitnessState
@@ -58,6 +59,7 @@ from tenbridge.storage.commands import (
     RestoreKeysCommand,
     RestorePolicyCommand,
     RevokeTokenCommand,
+    SetPlacementCommand,
     SetPolicyCommand,
     SetSiteIdCommand,
     StartTermCommand,
@@ -109,6 +111,7 @@ class ControlState(msgspec.Struct):
     fenced_below: int = 0
     witness: WitnessState = msgspec.field(default_factory=WitnessState)
     access: AccessState = msgspec.field(default_factory=AccessState)
+    placement: SitePlacement | None = None
 
     def close_site(self, loss: DataLoss, time_ms: int) -> None:
         """Only a loss of shard 0 affects tokens or the policy, and that shard holds the witness too."""
@@ -452,6 +455,9 @@ class ShardState:
                     self.store.keep_results(epoch - 1)
                 else:
                     self.store.delete_results_before(epoch - 1)
+            case SetPlacementCommand(placement, max_revision):
+                if control.placement is None or control.placement.revision <= max_revision:
+                    control.placement = placement
             case FenceCommand(version):
                 control.fenced_below = max(control.fenced_below, version)
             case AdoptRecordCommand(signed):

@@ -1,16 +1,17 @@
 """A process's endpoint: the methods it serves and the peers it calls."""
 
 import asyncio
-import ssl
 from collections import Counter, defaultdict
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterable
 from typing import Any
 
 from cryptography import x509
+from msgspec.structs import replace
 
-from tenbridge.config import OPERATOR, Consortium, ProcessConfig, split_address
+from tenbridge.config import OPERATOR, Consortium, ProcessConfig, SiteEntry, split_address
 from tenbridge.errors import AuthenticationError, ConfigurationError
 from tenbridge.protocol.method import Identity, Method, ReplyT, RequestT
+from tenbridge.protocol.placement import SitePlacement, create_placement
 from tenbridge.security.tls import TrustStore
 from tenbridge.transport.connection import Connection
 from tenbridge.transport.flushing import Flusher
@@ -37,6 +38,9 @@ class Network:
         self._server: asyncio.AbstractServer | None = None
         self._peers: dict[str, Peer] = {}
         self._sites: dict[str, SiteClient] = {}
+        self.learned_placements: dict[str, SitePlacement] = {}
+        # Receives the name of a site whose serving nodes a new placement has changed.
+        self.on_routes_change: Callable[[str], None] = lambda site_name: None
         self.update_trust(config, consortium)
         if self.identity.role == "node":
             CallForwarder(self._dispatcher, self._peers)
@@ -49,9 +53,9 @@ class Network:
         trust_store = TrustStore(consortium)
         if (identity := trust_store.read_identity(config)) != self.identity:
             raise ConfigurationError(f"the certificate is for {identity}, expected {self.identity}")
-        if _get_placement(consortium, identity.site) != _get_placement(self.consortium, identity.site):
-            raise ConfigurationError(f"the nodes and shards of site={identity.site!r} cannot change")
-        endpoints = _list_endpoints(consortium)
+        if identity.role != "coordinator":
+            _check_own_entry(self.consortium.get_site(identity.site), consortium.get_site(identity.site))
+        _list_endpoints(consortium)
         certificate = x509.load_pem_x509_certificate(config.certificate_file.read_bytes())
         server_context = trust_store.create_context(config, server_side=True)
         client_context = trust_store.create_context(config, server_side=False)
@@ -61,7 +65,8 @@ class Network:
         # The store is updated in place, because handshakes and training rounds in progress refer to it.
         self.trust_store.update_members(consortium)
         self.consortium, self.certificate, self._server_context = consortium, certificate, server_context
-        self._update_peers(endpoints, client_context)
+        self._client_context = client_context
+        self._update_peers()
         for connection in self._list_connections():
             try:
                 self.trust_store.verify_certificate(connection.certificate)
@@ -69,12 +74,22 @@ class Network:
                 connection.close_reason = str(error)
                 connection.close()
 
+    def adopt_placement(self, site_name: str, placement: SitePlacement) -> None:
+        """Route by `placement`, unless the consortium file has a newer one or another shard count."""
+        self.consortium.get_site(site_name)
+        self.learned_placements[site_name] = placement
+        previous_peers = {name: site.serving_peers for name, site in self._sites.items()}
+        self._update_peers()
+        for name, site in self._sites.items():
+            if site.serving_peers != previous_peers[name]:
+                self.on_routes_change(name)
+
     async def replace_connections(self) -> None:
         """Reconnect, so that no connection depends on an earlier certificate when that is revoked.
 
         The nth nodes of all sites are disconnected in the nth step, so calls fail over to the other nodes.
         """
-        steps = {node.name: step for site in self.consortium.sites for step, node in enumerate(site.nodes)}
+        steps = {peer.name: step for site in self._sites.values() for step, peer in enumerate(site.peers)}
         own_step = steps.get(self.identity.name)
         connections_by_step: defaultdict[int, list[Connection]] = defaultdict(list)
         for connection in self._list_connections():
@@ -85,26 +100,47 @@ class Network:
                 connection.close()
             await asyncio.sleep(RECONNECTION_STEP_S)
 
-    def _update_peers(self, endpoints: dict[Identity, str], context: ssl.SSLContext) -> None:
-        """A removed peer or site stays known, closed, for the calls and rounds that still name it."""
-        for peer in self._peers.values():
-            if peer.identity not in endpoints:
+    def _select_placement(self, entry: SiteEntry) -> SitePlacement:
+        learned = self.learned_placements.get(entry.name)
+        if learned and learned.revision >= max(entry.placement_revision, 1):
+            return learned if learned.shard_count == entry.shard_count else create_placement(entry)
+        return create_placement(entry)
+
+    def _update_peers(self) -> None:
+        """A removed peer or site stays known, closed, for the calls and rounds that still name it.
+
+        No one checks that the names of two sites' added nodes differ. The own site keeps such a name, and
+        after it the consortium file, so a member cannot take over another's routes.
+        """
+        placements = {site.name: self._select_placement(site) for site in self.consortium.sites}
+        entries = [placements[site.name].update_entry(site) for site in self.consortium.sites]
+        own_entries = [entry for entry in entries if entry.name == self.identity.site]
+        endpoints = _list_node_endpoints(entries) | _list_endpoints(self.consortium)
+        endpoints |= _list_node_endpoints(own_entries)
+        # A former node that only the consortium file lists gets an idle peer, which does not reconnect.
+        former_names = {peer.name for site in self._sites.values() for peer in site.peers}
+        former_names -= {node.name for entry in entries for node in entry.nodes}
+        for name, peer in self._peers.items():
+            if name in former_names or name not in endpoints or endpoints[name][0] != peer.identity:
                 peer.close()
-        for identity, address in endpoints.items():
-            known_peer = self._peers.get(identity.name)
-            if known_peer is None or known_peer.is_closed:
-                self._peers[identity.name] = Peer(identity, address, self.trust_store, context, self.flusher)
+        for name, (identity, address) in endpoints.items():
+            if name not in self._peers or self._peers[name].is_closed:
+                self._peers[name] = Peer(
+                    identity, address, self.trust_store, self._client_context, self.flusher
+                )
             else:
-                known_peer.update_endpoint(address, context)
-        for site in self.consortium.sites:
-            peers = [self._peers[node.name] for node in site.nodes]
-            client = self._sites.get(site.name)
-            if (
-                client is None
-                or client.peers != peers
-                or [node.shards for node in client.entry.nodes] != [node.shards for node in site.nodes]
-            ):
-                self._sites[site.name] = SiteClient(site, peers)
+                self._peers[name].update_endpoint(address, self._client_context)
+        for entry in entries:
+            nodes = tuple(node for node in entry.nodes if endpoints[node.name][0].site == entry.name)
+            arguments = (
+                replace(entry, nodes=nodes),
+                [self._peers[each.name] for each in nodes],
+                placements[entry.name],
+            )
+            if entry.name in self._sites:
+                self._sites[entry.name].update_nodes(*arguments)
+            else:
+                self._sites[entry.name] = SiteClient(*arguments)
 
     def _list_connections(self) -> list[Connection]:
         outgoing = [connection for peer in self._peers.values() for connection in peer.list_connections()]
@@ -112,6 +148,9 @@ class Network:
 
     def get_peer(self, name: str) -> Peer:
         return self._peers[name]
+
+    def find_peer(self, name: str) -> Peer | None:
+        return self._peers.get(name)
 
     def get_site(self, name: str) -> SiteClient:
         return self._sites[name]
@@ -162,19 +201,29 @@ class Network:
             peer.close()
 
 
-def _list_endpoints(consortium: Consortium) -> dict[Identity, str]:
-    endpoints = [
-        (Identity(OPERATOR, "coordinator", each.name), each.address) for each in consortium.coordinators
-    ]
-    for site in consortium.sites:
-        endpoints += [(Identity(site.name, "node", node.name), node.address) for node in site.nodes]
-    for name, count in Counter(identity.name for identity, _ in endpoints).items():
+def _list_node_endpoints(sites: Iterable[SiteEntry]) -> dict[str, tuple[Identity, str]]:
+    return {
+        node.name: (Identity(site.name, "node", node.name), node.address)
+        for site in sites
+        for node in site.nodes
+    }
+
+
+def _list_endpoints(consortium: Consortium) -> dict[str, tuple[Identity, str]]:
+    names = [node.name for site in consortium.sites for node in site.nodes]
+    for name, count in Counter(names + [each.name for each in consortium.coordinators]).items():
         if count > 1:
             raise ConfigurationError(f"name={name!r} occurs {count} times in the consortium file")
-    return dict(endpoints)
+    return _list_node_endpoints(consortium.sites) | {
+        each.name: (Identity(OPERATOR, "coordinator", each.name), each.address)
+        for each in consortium.coordinators
+    }
 
 
-def _get_placement(consortium: Consortium, site_name: str) -> list[tuple[str, tuple[int, ...]]]:
-    return [
-        (node.name, node.shards) for site in consortium.sites if site.name == site_name for node in site.nodes
-    ]
+def _check_own_entry(previous: SiteEntry, entry: SiteEntry) -> None:
+    """Only the running site moves replicas, which raises `placement_revision`."""
+    layouts = [[(node.name, node.shards) for node in each.nodes if node.shards] for each in (previous, entry)]
+    if entry.placement_revision <= previous.placement_revision and layouts[0] != layouts[1]:
+        raise ConfigurationError(
+            f"the nodes and shards of site={entry.name!r} cannot change without `tenbridge provision resize`"
+        )

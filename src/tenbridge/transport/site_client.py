@@ -2,7 +2,8 @@
 
 import asyncio
 import random
-from collections.abc import Sequence
+from collections import defaultdict
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from copy import copy
 from typing import Any, NamedTuple
@@ -20,6 +21,8 @@ from tenbridge.errors import (
 )
 from tenbridge.protocol.forwarding import FORWARD_CALL, PING_NODE, ForwardRequest
 from tenbridge.protocol.method import Empty, Method, ReplyT, RequestT
+from tenbridge.protocol.placement import SitePlacement, create_placement
+from tenbridge.service import TaskSet
 from tenbridge.transport.peer import PING_TIMEOUT_S, Peer
 
 # A node that does not reply in this time keeps its attempt, and the next node is asked as well.
@@ -40,16 +43,70 @@ class _Route(NamedTuple):
 
 
 class SiteClient:
-    def __init__(self, entry: SiteEntry, peers: Sequence[Peer]) -> None:
-        self.entry = entry
-        self.peers = list(peers)
-        # Each list starts with the node that answered last.
-        self._any_order = {
-            shard: [peer for peer, node in zip(peers, entry.nodes, strict=True) if shard in node.shards]
-            for shard in range(entry.shard_count)
-        }
-        self._leader_order = {shard: list(order) for shard, order in self._any_order.items()}
-        self._site_order = random.sample(self.peers, len(self.peers))
+    """`entry`, `placement` and `peers` follow the moves of replicas. `serving_peers` omits spares."""
+
+    def __init__(
+        self, entry: SiteEntry, peers: Sequence[Peer], placement: SitePlacement | None = None
+    ) -> None:
+        self._callbacks: list[Callable[[], None]] = []
+        # Each list starts with the node that answered last. Calls in progress see its changes.
+        self._any_order: defaultdict[int, list[Peer]] = defaultdict(list)
+        self._leader_order: defaultdict[int, list[Peer]] = defaultdict(list)
+        self._site_order: list[Peer] = []
+        self._placement: SitePlacement | None
+        self._set_nodes(entry, peers, placement)
+
+    @property
+    def placement(self) -> SitePlacement:
+        self._placement = self._placement or create_placement(self.entry)
+        return self._placement
+
+    def update_nodes(self, entry: SiteEntry, peers: list[Peer], placement: SitePlacement) -> None:
+        is_changed = (peers, placement) != (self.peers, self.placement)
+        self._set_nodes(entry, peers, placement)
+        for callback in self._callbacks if is_changed else ():
+            callback()
+
+    def _set_nodes(self, entry: SiteEntry, peers: Sequence[Peer], placement: SitePlacement | None) -> None:
+        self.entry, self.peers, self._placement = entry, list(peers), placement
+        shards_by_peer = {peer: node.shards for peer, node in zip(peers, entry.nodes, strict=True)}
+        self.serving_peers = [peer for peer in peers if shards_by_peer[peer]]
+        _update_order(self._site_order, random.sample(self.serving_peers, len(self.serving_peers)))
+        for shard in range(entry.shard_count):
+            for orders in (self._any_order, self._leader_order):
+                _update_order(orders[shard], [peer for peer in peers if shard in shards_by_peer[peer]])
+
+    def watch_placement(self, callback: Callable[[], None]) -> None:
+        """Call `callback` after each change of `placement` or `peers`."""
+        self._callbacks.append(callback)
+
+    def run_for_each_peer(self, tasks: TaskSet, start_tasks: Callable[[Peer, TaskSet], object]) -> None:
+        """Call `start_tasks` for each present and future node, and end its tasks when it is removed."""
+
+        async def serve_peer(peer: Peer) -> None:
+            peer_tasks = TaskSet(tasks)
+            try:
+                start_tasks(peer, peer_tasks)
+                await asyncio.Event().wait()
+            finally:
+                await peer_tasks.close()
+
+        def update_tasks() -> None:
+            for peer in running.keys() - self.peers:
+                running.pop(peer).cancel()
+            for peer in self.peers:
+                if peer not in running:
+                    running[peer] = tasks.spawn(serve_peer(peer), f"serve {peer.name}")
+
+        running: dict[Peer, asyncio.Task[None]] = {}
+        update_tasks()
+        self.watch_placement(update_tasks)
+
+    def find_peer(self, name: str) -> Peer | None:
+        return next((peer for peer in self.peers if peer.name == name), None)
+
+    def list_replica_peers(self, shard: int) -> list[Peer]:
+        return [peer for peer, node in zip(self.peers, self.entry.nodes, strict=True) if shard in node.shards]
 
     async def call_all(
         self, method: Method[RequestT, ReplyT], request: RequestT, timeout_s: float
@@ -100,8 +157,13 @@ class SiteClient:
         self, shard: int, method: Method[RequestT, ReplyT], request: RequestT, timeout_s: float
     ) -> ReplyT:
         """Ask all nodes of `shard` at once and return the first success, so a paused node adds no delay."""
-        order = list(self._any_order[shard])
-        return await _call_with_failover(order, method, request, timeout_s, is_concurrent=True)
+        return await _call_with_failover(
+            self._any_order[shard], method, request, timeout_s, is_concurrent=True
+        )
+
+
+def _update_order(order: list[Peer], peers: list[Peer]) -> None:
+    order[:] = [*(peer for peer in order if peer in peers), *(peer for peer in peers if peer not in order)]
 
 
 async def _call_with_failover(
@@ -155,7 +217,7 @@ async def _call_with_failover(
                 continue
             del attempts[route]
             if not isinstance(result, TenbridgeError):
-                if not route.is_forwarded:
+                if not route.is_forwarded and not is_concurrent and route.peer in order:
                     order.remove(route.peer)
                     order.insert(0, route.peer)
                 return result

@@ -9,6 +9,7 @@ from tests.faults.checkers.documents import check_deletes, check_durability, che
 from tests.faults.checkers.erasure import check_erasures
 from tests.faults.checkers.identifiers import check_identifiers
 from tests.faults.checkers.models import check_committed_versions, check_rounds
+from tests.faults.checkers.moves import check_moves
 from tests.faults.checkers.policy import check_policies
 from tests.faults.checkers.progress import check_progress, check_recovery
 from tests.faults.checkers.ranking import check_ranking
@@ -32,6 +33,7 @@ CHECKERS = {
     "policy": check_policies,
     "erasure": check_erasures,
     "access": check_access_requests,
+    "moves": check_moves,
     "deadlines": check_deadlines,
     "recovery": check_recovery,
     "progress": check_progress,

@@ -34,6 +34,7 @@ from tenbridge.protocol.administration import (
     TokenRevocation,
 )
 from tenbridge.protocol.method import Empty
+from tenbridge.protocol.placement import RESIZE_SITE, ResizeRequest, SitePlacement
 from tenbridge.protocol.policy import StoredToken
 from tenbridge.security.tokens import NAMED_PREFIX, create_secret, hash_token
 from tenbridge.transport.network import Network, SiteClient
@@ -98,6 +99,14 @@ class AdminRoutes:
                 response_type=PolicyResponse,
                 is_audit_deferrable=True,
             ),
+            change_route(
+                "PUT",
+                "/v1/nodes",
+                self._resize_site,
+                "Start to move the replicas to these nodes",
+                request_type=ResizeRequest,
+                response_type=SitePlacement,
+            ),
             Route("GET", "/v1/tokens", self._list_tokens, "List the named tokens", readers, None, TokenList),
             change_route(
                 "POST",
@@ -139,6 +148,13 @@ class AdminRoutes:
         if change.send_terms is not msgspec.UNSET:
             await asyncio.sleep(PROPAGATION_DELAY_S)
         return create_json_response(outcome.policy)
+
+    async def _resize_site(self, request: web.Request) -> web.Response:
+        resize = decode_json((await self._read_write(request)).body, ResizeRequest)
+        await self._record_change("resize", request, is_deferrable=False, change=msgspec.to_builtins(resize))
+        return create_json_response(
+            await self._site.call_leader(0, RESIZE_SITE, resize, self._commit_timeout_s)
+        )
 
     async def _list_tokens(self, request: web.Request) -> web.Response:
         tokens, now = await self._tokens.read_tokens(), self._tokens.clock.read_latest_time()

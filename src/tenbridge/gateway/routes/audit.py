@@ -27,7 +27,7 @@ class AuditRoutes:
     ) -> None:
         self._gateway_name = gateway_name
         self._query_own_log = query_own_log
-        self._peers = {peer.name: peer for peer in site.peers}
+        self._site = site
 
     def list_routes(self) -> list[Route]:
         summary = "Read the audit records of this gateway and of the site's nodes"
@@ -59,8 +59,8 @@ class AuditRoutes:
             try:
                 if process == self._gateway_name:
                     chunk = await self._query_own_log(query)
-                elif process in self._peers:
-                    chunk = await self._peers[process].call(READ_AUDIT, query, READ_TIMEOUT_S)
+                elif peer := self._site.find_peer(process):
+                    chunk = await peer.call(READ_AUDIT, query, READ_TIMEOUT_S)
                 else:
                     problems[process] = "only that gateway serves its log"
                     return
@@ -77,7 +77,7 @@ class AuditRoutes:
             if chunk.problem is not None:
                 problems[process] = chunk.problem
 
-        processes = [self._gateway_name, *(self._peers if query.include_nodes else ())]
+        processes = [self._gateway_name, *(peer.name for peer in self._site.peers if query.include_nodes)]
         if query.cursor:
             processes = [
                 name for name in query.cursor if not name.endswith((CURSOR_END_SUFFIX, CURSOR_OFFSET_SUFFIX))

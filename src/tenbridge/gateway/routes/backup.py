@@ -20,7 +20,7 @@ from tenbridge.protocol.backup import (
     parse_cursor,
 )
 from tenbridge.protocol.versions import READ_MODEL, ReadModelRequest
-from tenbridge.transport.network import SiteClient
+from tenbridge.transport.network import Peer, SiteClient
 from tenbridge.web.json import decode_query
 from tenbridge.web.routes import Route, annotate_request
 
@@ -32,7 +32,10 @@ CALL_TIMEOUT_S = 20.0
 class BackupRoutes:
     def __init__(self, site: SiteClient) -> None:
         self._site = site
-        self._peers = {peer.name: peer for peer in site.peers}
+
+    @property
+    def _peers(self) -> dict[str, Peer]:
+        return {peer.name: peer for peer in self._site.peers}
 
     def list_routes(self) -> list[Route]:
         return [

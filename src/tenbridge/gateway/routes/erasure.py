@@ -4,6 +4,7 @@ import asyncio
 import secrets
 
 from aiohttp import web
+from msgspec.structs import replace
 
 from tenbridge.audit.log import AuditRecorder
 from tenbridge.errors import DeadlineExceededError, TenbridgeError, UnreachableError
@@ -48,10 +49,7 @@ class ErasureRoute:
         # A node that has finished can copy a database from one that has not, and then withdraws its receipt.
         # Two equal answers of every node show that all were free of the dead rows at the same time.
         nodes: list[NodeReceipt] = []
-        peers = self._site.peers
-        while nodes != (
-            results := await asyncio.gather(*(_request_erasure(peer, erasure_id) for peer in peers))
-        ):
+        while nodes != (results := await self._request_erasures(erasure_id)):
             if pending_nodes := [result for result in results if isinstance(result, PendingNode)]:
                 return create_json_response(ErasureResponse(erasure_id, None, pending_nodes), 202)
             nodes = [result for result in results if isinstance(result, NodeReceipt)]
@@ -62,17 +60,29 @@ class ErasureRoute:
             ErasureResponse(erasure_id, ErasureReceipt(erasure_id, self._site.entry.name, nodes), [])
         )
 
+    async def _request_erasures(self, erasure_id: str) -> list[NodeReceipt | PendingNode]:
+        """A node whose replicas have moved counts until it has deleted them, or is removed from the site."""
+        placement = self._site.placement
+        nodes = {node.name: node for node in placement.nodes if node.may_store_data}
+        request = EraseDeadRowsRequest(erasure_id, placement_revision=placement.revision)
+        peers = [peer for peer in self._site.peers if peer.name in nodes]
+        return await asyncio.gather(
+            *(_request_erasure(peer, nodes[peer.name].is_restarting, request) for peer in peers)
+        )
 
-async def _request_erasure(peer: Peer, erasure_id: str) -> NodeReceipt | PendingNode:
+
+async def _request_erasure(
+    peer: Peer, is_restarting: bool, request: EraseDeadRowsRequest
+) -> NodeReceipt | PendingNode:
     try:
-        progress = await peer.call(ERASE_DEAD_ROWS, EraseDeadRowsRequest(erasure_id), NODE_TIMEOUT_S)
+        progress = await peer.call(ERASE_DEAD_ROWS, request, NODE_TIMEOUT_S)
         if progress.needs_scope:
             scope = await peer.call(READ_ERASURE_SCOPE, Empty(), SCOPE_TIMEOUT_S)
-            progress = await peer.call(
-                ERASE_DEAD_ROWS, EraseDeadRowsRequest(erasure_id, scope), NODE_TIMEOUT_S
-            )
+            progress = await peer.call(ERASE_DEAD_ROWS, replace(request, scope=scope), NODE_TIMEOUT_S)
     except (UnreachableError, DeadlineExceededError):
-        return PendingNode(peer.name, False, "does not answer")
+        return PendingNode(
+            peer.name, is_restarting, "restarting for a move" if is_restarting else "does not answer"
+        )
     except TenbridgeError as error:
         return PendingNode(peer.name, True, error.detail)
     return progress.receipt or PendingNode(peer.name, True, progress.step)

@@ -126,6 +126,11 @@ class StatusRoutes:
         problems += self._list_search_problems(active_version, missing_sites)
         problems += _list_process_problems(figures_by_name, _PROCESS_FAILURES)
         replicas_healthy = status is not None and status.healthy
+        notices = _list_process_problems(figures_by_name, _PROCESS_PROBLEMS) + [
+            f"{node.name} does not answer, and serves no shard; start it, or remove it by a resize"
+            for node in self._site.entry.nodes
+            if status and not node.shards and node.name not in nodes
+        ]
         return create_json_response(
             StatusResponse(
                 site=self._site.entry.name,
@@ -136,7 +141,8 @@ class StatusRoutes:
                 replicas_healthy=replicas_healthy,
                 software_version=own_figures.software_version,
                 builds=builds,
-                problems=problems + _list_process_problems(figures_by_name, _PROCESS_PROBLEMS),
+                problems=problems + notices,
+                placement=status.placement if status else None,
                 nodes=[_summarize_node(peer.name, nodes.get(peer.name)) for peer in self._site.peers],
             )
         )

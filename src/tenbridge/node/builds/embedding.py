@@ -52,11 +52,8 @@ class RowEmbedder:
     ) -> None:
         self.embedded_row_count = 0
         self.features = RowFeatures(network, shards, worker)
-        self._other_peers = [
-            peer
-            for peer in network.get_site(network.identity.site).peers
-            if peer.identity != network.identity
-        ]
+        self._name = network.identity.name
+        self._site = network.get_site(network.identity.site)
         self._shards = shards
         self._models = models
         self._worker = worker
@@ -138,7 +135,9 @@ class RowEmbedder:
 
     async def _wait_for_rate_limit(self, row_count: int) -> int:
         """Return how many of `row_count` rows may be embedded now. Live nodes share the site's limit."""
-        live_node_count = 1 + sum(peer.is_connected for peer in self._other_peers)
+        live_node_count = 1 + sum(
+            each.is_connected and each.name != self._name for each in self._site.serving_peers
+        )
         rate = min(self._site_rate_limit / live_node_count, self._node_rate_limit)
         row_count = max(int(min(row_count, rate * MAX_THROTTLED_JOB_S)), 1)
         self._next_start_time = max(self._next_start_time, read_clock()) + row_count / rate

@@ -50,11 +50,8 @@ class SegmentSharing:
         self._directory = directory
         self._pacer = pacer
         self._building_digests: set[str] = set()
-        nodes = network.get_site(network.identity.site).entry.nodes
-        names = [node.name for node in reversed(nodes) if set(node.shards) == shards.replicas.keys()]
-        self._peers = [network.get_peer(name) for name in names if name != network.identity.name]
-        # This node waits only for the builds of these, so no two nodes wait for each other.
-        self._preceding_peers = self._peers[: names.index(network.identity.name)]
+        self._name = network.identity.name
+        self._site = network.get_site(network.identity.site)
         network.register(READ_SEGMENT, self._read_chunk)
 
     @contextmanager
@@ -73,9 +70,14 @@ class SegmentSharing:
             return False
         request = SegmentRequest(sha256, 0, self._sum_generations())
         temporary_path = path.with_suffix(".copy.tmp")
-        for peer in self._peers:
+        # This node waits only for the builds of the peers before it, so no two nodes wait for each other.
+        timeout_s = MIN_WAIT_S + row_count * MAX_WAIT_S_PER_ROW
+        for peer in self._list_equal_nodes():
+            if peer.name == self._name:
+                timeout_s = 0.0
+                continue
             try:
-                if await self._wait_for_segment(peer, request, MIN_WAIT_S + row_count * MAX_WAIT_S_PER_ROW):
+                if await self._wait_for_segment(peer, request, timeout_s):
                     header = await self._download_segment(peer, request, temporary_path)
                     if await self._check_header(header, job):
                         temporary_path.replace(job.output_path)
@@ -89,6 +91,14 @@ class SegmentSharing:
             finally:
                 await asyncio.to_thread(temporary_path.unlink, missing_ok=True)
         return False
+
+    def _list_equal_nodes(self) -> list[Peer]:
+        placement, shards = self._site.placement, self._shards.replicas.keys()
+        return [
+            peer
+            for peer in reversed(self._site.peers)
+            if set(placement.get_hosted_shards(peer.name)) == shards
+        ]
 
     def _sum_generations(self) -> int:
         """A segment spans all shards of a node. Generations only increase, so a sum identifies them."""
@@ -105,8 +115,8 @@ class SegmentSharing:
                 return True
             now = read_clock()
             building_time = now if chunk.is_building else building_time
-            is_late = now - start_time > timeout_s or now - building_time > MAX_LAG_S
-            if is_late or peer not in self._preceding_peers or request.sha256 not in self._shards.indexes:
+            is_late = now - start_time >= timeout_s or now - building_time > MAX_LAG_S
+            if is_late or request.sha256 not in self._shards.indexes:
                 return False
             await asyncio.sleep(POLL_INTERVAL_S)
 

@@ -112,6 +112,9 @@ class TrainingService:
             tuple(site.name for site in consortium.sites), consortium.settings.min_round_participants
         )
 
+    def is_training(self) -> bool:
+        return self._active is not None
+
     async def _handle_step(self, caller: Identity, request: StepRequest) -> StepReply:
         step = request.step
         train_step = step.train_step if isinstance(step, EvaluateStep) else step

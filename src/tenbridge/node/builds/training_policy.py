@@ -79,7 +79,7 @@ class TrainingPolicy:
                 await replica.commit_command(ImportTrainingCommand(name, settings, keeps_default_policy=True))
         access = replica.state.control.access
         if unknown_names := [
-            peer.name for peer in self._site.peers if peer.name not in access.import_digests
+            peer.name for peer in self._site.serving_peers if peer.name not in access.import_digests
         ]:
             return ImportReply(
                 access.training, f"nodes={unknown_names} have not reported their configuration"

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 import time
 from dataclasses import dataclass
 from itertools import compress
@@ -16,6 +17,7 @@ from tenbridge.errors import OverloadedError, TenbridgeError, UnavailableError
 from tenbridge.files import write_atomically
 from tenbridge.node.maintenance.erasure_pass import Eraser, ErasureMark
 from tenbridge.node.maintenance.erasure_references import ReferenceEraser
+from tenbridge.node.maintenance.hosting import ShardHosting
 from tenbridge.node.state.shards import LocalShards, ShardReplica
 from tenbridge.protocol.erasure import (
     CONFIRMATION_TIMEOUT_S,
@@ -37,6 +39,8 @@ STATE_FILE = "erasure.json"
 CHECK_INTERVAL_S = 1.0
 CONFIRMATION_STEP = "catching up with the shard logs"
 MAX_REMEMBERED_ERASURES = 256
+# A client that waits for a receipt asks again within this time.
+MAX_POLL_INTERVAL_S = ERASURE_REPLY_S + 1
 
 
 @dataclass(frozen=True)
@@ -68,6 +72,7 @@ class ErasureService:
         self,
         network: Network,
         shards: LocalShards,
+        hosting: ShardHosting,
         eraser: Eraser,
         audit: AuditLog,
         data_directory: Path,
@@ -76,6 +81,7 @@ class ErasureService:
     ) -> None:
         self._name = network.identity.name
         self._shards = shards
+        self._hosting = hosting
         self._eraser = eraser
         self._references = ReferenceEraser(network, shards)
         self._audit = audit
@@ -83,9 +89,11 @@ class ErasureService:
         self._interval_s = deadline_s / 2
         self._path = data_directory / STATE_FILE
         self._erasures: dict[str, _RequestedErasure] = {}
+        self._request_time = -math.inf
         self._wake_event = asyncio.Event()
         # A site's nodes start their passes at different times, so that hedges find an undisturbed replica.
         names = [peer.name for peer in network.get_site(network.identity.site).peers]
+        names = list(dict.fromkeys([*names, self._name]))
         self._state = self._load_state(
             time.time() - self._interval_s / 2 * names.index(self._name) / len(names)
         )
@@ -93,6 +101,9 @@ class ErasureService:
         network.register(READ_ERASURE_SCOPE, self._read_scope)
         network.register(ERASE_DEAD_ROWS, self._handle_request)
         tasks.run_periodically(self._run_due_pass, CHECK_INTERVAL_S, "erase dead rows", self._wake_event)
+
+    def is_requested(self) -> bool:
+        return read_clock() - self._request_time < MAX_POLL_INTERVAL_S
 
     @property
     def overdue_s(self) -> float:
@@ -131,6 +142,8 @@ class ErasureService:
         return self._create_removal(started_at)
 
     async def _handle_request(self, caller: Identity, request: EraseDeadRowsRequest) -> ErasureProgress:
+        self._request_time = read_clock()
+        self._hosting.require_placement(request.placement_revision)
         erasure_id = request.erasure_id
         previous = self._erasures.get(erasure_id)
         if previous and previous.receipt.done() and self._eraser.has_unerased_copy(self._state.marks):

@@ -50,12 +50,11 @@ class DatabaseRepair:
         """A restarted node waits for all voters, which would take its intact shards out of service."""
         replicas = self._shards.replicas.values()
         names = {name for replica in replicas for name in replica.log.configuration.participants}
-        return all(
-            self._network.get_peer(name).is_connected for name in names - {self._network.identity.name}
-        )
+        peers = map(self._network.find_peer, names - {self._network.identity.name})
+        return all(peer and peer.is_connected for peer in peers)
 
 
 def restart_process() -> NoReturn:
     """Start the same command under the same pid, so that no supervisor is needed."""
-    logger.warning("restarting to replace a corrupt database or the indexes of lost rows")
+    logger.warning("restarting to change the shards, or to replace a corrupt database or outdated indexes")
     os.execv(sys.executable, [sys.executable, *sys.orig_argv[1:]])

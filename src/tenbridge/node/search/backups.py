@@ -17,11 +17,16 @@ _Key = tuple[str, int]
 
 class BackupRequests:
     def __init__(self, network: Network) -> None:
-        self._peers = {peer.name: peer for peer in network.get_site(network.identity.site).peers}
+        self._site = network.get_site(network.identity.site)
+        self._update_peers()
+        self._site.watch_placement(self._update_peers)
         self._held: dict[_Key, tuple[IncomingCall, asyncio.TimerHandle]] = {}
         # The call of a backup that has started, or None after a cancellation without a request.
         self._recent_ties: OrderedDict[_Key, IncomingCall | None] = OrderedDict()
         network.register_callback(CANCEL_BACKUP, self._discard_backup)
+
+    def _update_peers(self) -> None:
+        self._peers = {peer.name: peer for peer in self._site.peers}
 
     def hold_backup(
         self,

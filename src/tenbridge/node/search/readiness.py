@@ -26,8 +26,8 @@ class ReadinessMonitor:
         return self._is_catching_up
 
     def _can_serve_quickly(self, now: float) -> bool:
-        record, replicas = self._shards.record, self._shards.replicas.values()
-        if record is None or (index := self._shards.get_index(record.active.sha256)) is None:
+        record, replicas = self._shards.record, self._shards.serving_replicas
+        if not replicas or record is None or (index := self._shards.get_index(record.active.sha256)) is None:
             return False
         for replica in replicas:
             if now >= replica.log.lease.granted_expiry or not index.is_complete(replica.shard, replica.rows):

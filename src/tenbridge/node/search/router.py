@@ -63,7 +63,23 @@ class ShardRoutes:
         self._cost_meter, self._hit_meter = BatchCostMeter(), BatchCostMeter()
         self._queue_delay_s = 0.0
         self.local_target = Target(network.identity.name, _LocalLink(), lambda: None)
-        self.routes = create_shard_routes(network, site, policy, self.local_target)
+        self._policy = policy
+        self._site = network.get_site(site.name)
+        self._create_routes()
+        self._site.watch_placement(lambda: None if self._entry == self._site.entry else self._create_routes())
+
+    def _create_routes(self) -> None:
+        """A process that has missed a move lacks some of its node's shards, until it restarts."""
+        self._entry, policy, opened_shards = self._site.entry, self._policy, self.searcher.shards.replicas
+        nodes = tuple(
+            replace(node, shards=tuple(filter(opened_shards.__contains__, node.shards)))
+            if node.name == self.local_target.name
+            else node
+            for node in self._entry.nodes
+        )
+        self.routes = create_shard_routes(
+            self.network, replace(self._entry, nodes=nodes), policy, self.local_target
+        )
         # Shard 0 alone decides whether the site has retired a version, so a version probe asks only it.
         self.probe_routes: list[tuple[Shards, Route]] = [
             ((0,), Route(self.routes[0][1].targets, policy, self.local_target))

@@ -55,8 +55,8 @@ TOTAL_LOSS_REASON = "shard {} lost every copy"
 async def is_policy_flushed(site: SiteClient, min_revision: int) -> bool:
     """Return whether a majority of shard 0 has flushed every closure and reopening up to `min_revision`."""
     revisions = await site.call_all(READ_FLUSHED_REVISION, Empty(), NODE_TIMEOUT_S)
-    flushed_count = sum(revision >= min_revision for revision in revisions.values())
-    return 2 * flushed_count > len(site.entry.get_replica_nodes(0))
+    nodes = site.entry.get_replica_nodes(0)
+    return 2 * sum(revisions.get(node.name, -1) >= min_revision for node in nodes) > len(nodes)
 
 
 async def require_chunk_links(site: SiteClient) -> None:
@@ -199,7 +199,7 @@ class DataLossGuard:
         histories = await self._collect_histories()
         if any(history.initialized_shards for history in histories.values()):
             return True
-        if silent_names := [peer.name for peer in self._site.peers if peer.name not in histories]:
+        if silent_names := [peer.name for peer in self._site.serving_peers if peer.name not in histories]:
             raise UnavailableError(f"shard 0 is empty, and nodes={silent_names} did not report their shards")
         return False
 

@@ -48,18 +48,11 @@ class NodeModels:
         self.record_digests: frozenset[str] = frozenset()
         self._network = network
         self.store = ModelStore(directory, budget.create_pacer(timeout_s) if budget else None)
-        self._site_sources: list[ModelSource] = [
-            (peer, READ_MODEL)
-            for peer in network.get_site(network.identity.site).peers
-            if peer.name != network.identity.name
-        ]
+        self._site = network.get_site(network.identity.site)
         self._coordinator_sources: list[ModelSource] = [
             (network.get_peer(entry.name), READ_COORDINATOR_MODEL) for entry in consortium.coordinators
         ]
         self._name = network.identity.name
-        self._archive_names = [
-            node.name for node in consortium.get_site(network.identity.site).get_replica_nodes(0)
-        ]
         self._is_small_consortium = len(consortium.sites) < MIN_SITES_FOR_SINGLE_COPY
         self._min_age_s = consortium.settings.round_timeout_s
         network.register(READ_MODEL, self._handle_read)
@@ -68,8 +61,11 @@ class NodeModels:
 
     async def fetch(self, sha256: str, max_age_s: float = 0.0) -> Path:
         """Return the verified file. It is kept for at least the duration of a round."""
-        random.shuffle(self._site_sources)
-        sources = self._site_sources + self._coordinator_sources
+        sources: list[ModelSource] = [
+            (peer, READ_MODEL) for peer in self._site.peers if peer.name != self._name
+        ]
+        random.shuffle(sources)
+        sources += self._coordinator_sources
         if sha256 in self.record_digests:
             sources += select_member_sources(self._network)
         path = await self.store.fetch(sha256, sources, max_age_s)
@@ -94,8 +90,11 @@ class NodeModels:
         self.store.remove_except(kept_digests | self.round_digests, self._min_age_s)
 
     def _is_archived_here(self, version: int) -> bool:
-        names = self._archive_names
-        return self._name in (names if self._is_small_consortium else [names[version % len(names)]])
+        """While shard 0 moves, all its replicas keep all models, so that the next owner of each finds it."""
+        names, learners = self._site.placement.list_voters(0), self._site.placement.list_learners(0)
+        if self._is_small_consortium or learners:
+            return self._name in names + learners
+        return self._name == names[version % len(names)]
 
     async def _handle_read(self, caller: Identity, request: ReadModelRequest) -> ModelChunk:
         if request.needs_verification:

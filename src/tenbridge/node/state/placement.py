@@ -19,7 +19,13 @@ from tenbridge.replication.replica import scan_log_payloads
 from tenbridge.service import FALLBACK_INTERVAL_S, TaskSet
 from tenbridge.storage.commands import PutCommand, RestoreDocumentsCommand, decode_command
 from tenbridge.storage.document_store import scan_row_ids
-from tenbridge.storage.placement import Placement, list_stored_shards, read_placement, record_placement
+from tenbridge.storage.placement import (
+    Placement,
+    list_stored_shards,
+    open_placement_file,
+    read_placement,
+    record_placement,
+)
 from tenbridge.transport.network import SiteClient
 
 # Per shard. Hashes are uniform, so no other shard count fits this many ids by chance.
@@ -37,6 +43,9 @@ def check_placement(data_directory: Path, site: SiteEntry, node_name: str) -> No
         if shard < site.shard_count or any(_scan_ids(data_directory, shard))
     }
     hosted_shards = {shard for node in site.nodes if node.name == node_name for shard in node.shards}
+    if site.placement_revision or open_placement_file(data_directory).path.exists():
+        # The node deletes the shards that have moved, once their leaders confirm that.
+        hosted_shards |= stored_shards
     stored, expected = read_placement(data_directory), Placement(site.name, site.shard_count)
     if stored is None:
         is_same = all(_fits_shard_count(data_directory, shard, site.shard_count) for shard in stored_shards)

@@ -62,8 +62,8 @@ class PolicyService:
             "save quota usage",
             self._quotas.needs_save,
         )
-        self._site = site = network.get_site(network.identity.site)
-        self._peers = [peer for peer in site.peers if peer.name != network.identity.name]
+        self._name = network.identity.name
+        self._site = network.get_site(network.identity.site)
         network.register(READ_POLICY, self._read_policy)
         network.register(READ_FLUSHED_REVISION, self._read_flushed_revision)
         network.register(READ_TOKENS, self._read_tokens)
@@ -174,7 +174,7 @@ class PolicyService:
     async def _notify_peers(self) -> None:
         policy = self._shards.policy
         usage = {} if self.may_be_outdated() else self._quotas.report_usage(policy, read_clock())
-        for peer in self._peers:
+        for peer in (each for each in self._site.peers if each.name != self._name):
             # Not only the leader announces, so that a restarted node also learns during an election.
             if policy.revision and 0 in self._shards.replicas and not self.may_be_outdated():
                 peer.notify(ANNOUNCE_POLICY, policy)

@@ -47,10 +47,13 @@ class PositionService:
         tasks.run_periodically(self._expire_calls, CHECK_INTERVAL_S, "answer position reports")
         tasks.run_periodically(self._check_logs, self._get_interval, "check log positions", self._check_event)
         network.register(READ_VERIFIED_POSITIONS, self._read_verified_positions)
-        peer_names = {name for replica in shards.replicas.values() for name in replica.members}
-        for name in peer_names - {network.identity.name}:
+        self._name = network.identity.name
+        network.get_site(network.identity.site).run_for_each_peer(tasks, self._follow_peer)
+
+    def _follow_peer(self, peer: Peer, tasks: TaskSet) -> None:
+        if (name := peer.name) != self._name:
             tasks.run_periodically(
-                partial(self._compare_peer_positions, network.get_peer(name)),
+                partial(self._compare_peer_positions, peer),
                 lambda: PEER_POLL_INTERVAL_S if self._needs_peer_positions() else FALLBACK_INTERVAL_S,
                 f"read the verified log positions of {name}",
             )

@@ -77,8 +77,6 @@ class SiteControl:
         self._change_event = shards.create_change_event()
         self._fence_lock = asyncio.Lock()
         self._acknowledged_fence_version = 0
-        self._witness_peers = [network.get_peer(node.name) for node in site.entry.get_replica_nodes(0)]
-        self._other_peers = [peer for peer in site.peers if peer not in self._witness_peers]
 
         network.register(
             RESERVE_NUMBER,
@@ -116,7 +114,7 @@ class SiteControl:
         tasks.run_periodically(
             self._spread_record, 1.0, "spread record", shards.create_change_event(), retry_s=0.5
         )
-        tasks.run_periodically(self._maintain_archive, REPAIR_INTERVAL_S, "maintain model archive")
+        tasks.run_periodically(self.maintain_archive, REPAIR_INTERVAL_S, "maintain model archive")
 
     def offer_record(self, signed: Signed) -> None:
         """Adopt, in the background, a record that arrived with a search. Raises CorruptionError if forged."""
@@ -194,7 +192,7 @@ class SiteControl:
     async def _spread_record(self) -> None:
         replicas, signed = self._shards.replicas, self._shards.signed_record
         if signed is not None and 0 in replicas and replicas[0].log.is_leader:
-            for peer in self._other_peers:
+            for peer in set(self._site.peers).difference(self._site.list_replica_peers(0)):
                 peer.notify(ANNOUNCE_RECORD, signed)
         record = self._shards.record
         leaders = [replica for replica in replicas.values() if replica.log.is_leader]
@@ -248,7 +246,7 @@ class SiteControl:
         await self._models.fetch(sha256)
         fetches = [
             asyncio.create_task(peer.call(FETCH_MODEL, sha256, FETCH_TIMEOUT_S))
-            for peer in self._witness_peers
+            for peer in self._site.list_replica_peers(0)
         ]
         try:
             copy_count = 0
@@ -279,7 +277,7 @@ class SiteControl:
         control = replica.state.control
         return control.witness.create_report(control.record, control.fenced_below, status.generation)
 
-    async def _maintain_archive(self) -> None:
+    async def maintain_archive(self) -> None:
         """Only shard 0's nodes know the manifests, so the others keep just the models of the two slots."""
         record = self._shards.record
         if record is None:

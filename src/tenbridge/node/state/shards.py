@@ -225,6 +225,7 @@ class LocalShards:
         # Called with the shard whenever a replica has applied an entry.
         self.on_applied_entry: Callable[[int], None] = lambda shard: None
         self._network = network
+        self._site = network.get_site(site.name)
         self.indexes: Mapping[str, VersionIndex] = {}
         self._snapshot: NodeSnapshot | None = None
         # Those of the shards that have not changed since the last snapshot.
@@ -233,15 +234,14 @@ class LocalShards:
 
         name = network.identity.name
         groups: dict[int, tuple[list[str], ShardState]] = {}
-        for shard in range(site.shard_count):
-            members = [node.name for node in site.get_replica_nodes(shard)]
-            if name in members:
-                state = _open_state(directory, shard, is_replicated=len(members) > 1)
-                state.on_vectors = partial(self._store_vectors, shard)
-                state.on_change = partial(self._handle_applied_entry, shard)
-                state.on_control_change = partial(self._handle_control_change, state)
-                self._handle_control_change(state)
-                groups[shard] = (members, state)
+        for shard in self._site.placement.get_hosted_shards(name):
+            members = self._site.placement.list_voters(shard)
+            state = _open_state(directory, shard, is_replicated=len(members) > 1)
+            state.on_vectors = partial(self._store_vectors, shard)
+            state.on_change = partial(self._handle_applied_entry, shard)
+            state.on_control_change = partial(self._handle_control_change, state)
+            self._handle_control_change(state)
+            groups[shard] = (members, state)
 
         self.host = ReplicationHost(
             name,
@@ -249,7 +249,6 @@ class LocalShards:
             groups,
             self._send_payload,
             lease_duration_s,
-            nodes=[node.name for node in site.nodes],
         )
         self.replicas = {
             shard: ShardReplica(shard, members, state, self.host.replicas[shard])
@@ -264,7 +263,17 @@ class LocalShards:
                 replica.log.core.recovery.require_nonempty_log()
         network.register_callback(REPLICATE, self._receive_payload)
         network.watch_sender_clocks(self.host.observe_clock)
-        for peer in network.get_site(site.name).peers:
+        self._follow_placement()
+        self._site.watch_placement(self._follow_placement)
+
+    def _follow_placement(self) -> None:
+        placement = self._site.placement
+        self.host.set_nodes([node.name for node in placement.nodes if node.hosted_shards])
+        for shard, replica in self.replicas.items():
+            replica.members = placement.list_voters(shard)
+        name = self._network.identity.name
+        self.serving_replicas = [replica for replica in self.replicas.values() if name in replica.members]
+        for peer in self._site.peers:
             if peer.name != name:
                 peer.on_disconnect = self.host.report_disconnect
                 peer.connect()
@@ -290,10 +299,9 @@ class LocalShards:
 
     async def announce_stop(self) -> None:
         """Stop replicating, and return once the peers have the stop notices, or after a timeout."""
-        site = self._network.get_site(self._network.identity.site)
-        recipients = self.host.announce_stop([peer.name for peer in site.peers if peer.is_connected])
+        recipients = self.host.announce_stop([peer.name for peer in self._site.peers if peer.is_connected])
         # The pings follow the notices on the same connections.
-        await site.list_unreachable_nodes(recipients)
+        await self._site.list_unreachable_nodes(recipients)
 
     def get_replica(self, shard: int) -> ShardReplica:
         if shard not in self.replicas:
@@ -369,7 +377,9 @@ class LocalShards:
         self._replica_snapshots.clear()
 
     def _send_payload(self, peer_name: str, payload: bytes) -> None:
-        self._network.get_peer(peer_name).notify(REPLICATE, (self.generation.number, payload))
+        """A log can name a node that this process has not learned of yet, or that has been removed."""
+        if peer := self._network.find_peer(peer_name):
+            peer.notify(REPLICATE, (self.generation.number, payload))
 
     def _receive_payload(self, call: IncomingCall, message: tuple[int, bytes]) -> None:
         generation, payload = message

@@ -2,8 +2,8 @@ from itertools import combinations
 
 import pytest
 
-from tenbridge.cluster.placement import place_shards
 from tenbridge.errors import ConfigurationError
+from tenbridge.placement.layout import place_shards
 
 
 @pytest.mark.parametrize("node_count", range(3, 25))

@@ -1,0 +1,93 @@
+"""Reports how far each of a node's replicas is from serving. `placement/planning.py` acts on it."""
+
+import asyncio
+
+from tenbridge.node.builds.training import TrainingService
+from tenbridge.node.maintenance.erasure import ErasureService
+from tenbridge.node.maintenance.hosting import ShardHosting
+from tenbridge.node.state.rollout import SiteControl
+from tenbridge.node.state.shards import LocalShards, ShardReplica
+from tenbridge.node.state.versions import VersionSlots
+from tenbridge.protocol.placement import READ_PLACEMENT_REPORT, MoveStage, PlacementReport, ReplicaReport
+from tenbridge.protocol.versions import ModelReference
+from tenbridge.service import TaskSet
+from tenbridge.transport.network import Network
+
+
+class PlacementReporter:
+    def __init__(
+        self,
+        network: Network,
+        hosting: ShardHosting,
+        shards: LocalShards,
+        slots: VersionSlots,
+        control: SiteControl,
+        training: TrainingService,
+        erasure: ErasureService,
+        tasks: TaskSet,
+    ) -> None:
+        self._name = network.identity.name
+        self._site = network.get_site(network.identity.site)
+        self._hosting = hosting
+        self._shards = shards
+        self._slots = slots
+        self._control = control
+        self._training = training
+        self._erasure = erasure
+        self._tasks = tasks
+        self._archive_copy: asyncio.Task[None] | None = None
+        network.register_callback(READ_PLACEMENT_REPORT, lambda call, _: call.reply(self.create_report()))
+
+    def create_report(self) -> PlacementReport:
+        replicas = self._shards.replicas
+        snapshots = {shard: replica.rows for shard, replica in replicas.items()}
+        indexed_digests = {
+            sha256 for sha256, index in self._shards.indexes.items() if index.is_indexed(snapshots)
+        }
+        return PlacementReport(
+            self._site.placement.revision,
+            {shard: self._describe_replica(replica, indexed_digests) for shard, replica in replicas.items()},
+            bool(self._hosting.leftover_shards),
+            self._training.is_training(),
+            self._erasure.is_requested(),
+        )
+
+    def _describe_replica(self, replica: ShardReplica, indexed_digests: set[str]) -> ReplicaReport:
+        record = self._shards.record
+        if (
+            record is None
+            or replica.record is None
+            or not (replica.log.is_caught_up and replica.verify_history())
+        ):
+            return ReplicaReport("documents")
+        stages = [
+            self._find_stage(replica, model, model.sha256 in indexed_digests) for model in record.models
+        ]
+        configuration = replica.log.configuration
+        is_settled = not configuration.staging and set(configuration.voters).issubset(configuration.members)
+        voters = frozenset(configuration.voters) if replica.log.is_leader and is_settled else None
+        return ReplicaReport(*stages[0], is_built=stages[-1][0] == "ready", voters=voters)
+
+    def _find_stage(
+        self, replica: ShardReplica, model: ModelReference, is_indexed: bool
+    ) -> tuple[MoveStage, float]:
+        index, rows, terms = self._shards.get_index(model.sha256), replica.rows, replica.terms.get_view()
+        if index is None:
+            return "vectors", 0.0
+        if not index.is_complete(replica.shard, rows):
+            return "vectors", 1 - index.count_missing_rows(replica.shard, rows) / max(rows.live_count, 1)
+        if not terms.is_searchable:
+            return "terms", max(1 - terms.pending_row_count / max(rows.row_count, 1), 0.0)
+        if not is_indexed:
+            return "segments", 0.0
+        if model.sha256 not in self._slots.encoders or (replica.shard == 0 and not self._copy_archive()):
+            return "models", 0.0
+        return "ready", 0.0
+
+    def _copy_archive(self) -> bool:
+        """Return whether this node votes, or has tried to fetch every model. Some may be lost everywhere."""
+        if self._name in self._site.placement.list_voters(0):
+            return True
+        if self._archive_copy is None:
+            self._archive_copy = self._tasks.spawn(self._control.maintain_archive(), "copy the model archive")
+        return self._archive_copy.done()

@@ -1,0 +1,1 @@
+"""Moves a site's replicas between its nodes while it serves."""

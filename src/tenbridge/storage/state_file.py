@@ -1,0 +1,49 @@
+"""A small checksummed file that holds one value."""
+
+import asyncio
+import logging
+import zlib
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
+from typing import Generic, TypeVar
+
+import msgspec
+
+from tenbridge.files import write_atomically
+
+logger = logging.getLogger(__name__)
+
+T = TypeVar("T")
+
+_CHECKSUM_BYTES = 4
+
+
+class StateFile(Generic[T]):
+    """`value` is None while the file is absent or damaged."""
+
+    def __init__(self, path: Path, value_type: type[T]) -> None:
+        self.value: T | None = None
+        self.path = path
+        # One thread keeps the writes in order, also after a caller's timeout.
+        self._executor = ThreadPoolExecutor(1, path.name)
+        if path.exists():
+            content = path.read_bytes()
+            if _add_checksum(payload := content[_CHECKSUM_BYTES:]) == content and payload:
+                with suppress(msgspec.ValidationError):
+                    self.value = msgspec.msgpack.decode(payload, type=value_type)
+            if self.value is None:
+                logger.warning("ignoring the corrupt file %s", path)
+
+    async def save_value(self, value: T) -> None:
+        if value != self.value:
+            await asyncio.get_running_loop().run_in_executor(self._executor, self.write_value, value)
+
+    def write_value(self, value: T) -> None:
+        """Blocks."""
+        write_atomically(self.path, _add_checksum(msgspec.msgpack.encode(value)))
+        self.value = value
+
+
+def _add_checksum(payload: bytes) -> bytes:
+    return zlib.crc32(payload).to_bytes(_CHECKSUM_BYTES) + payload

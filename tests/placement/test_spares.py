@@ -1,0 +1,60 @@
+"""A spare takes over from a dead node without an operator."""
+
+import pytest
+
+from tenbridge.protocol.erasure import ErasureIncompleteError
+from tests.erasure.test_erasure import create_canary, find_files
+from tests.operations.support import SETTINGS, run_load
+from tests.placement.support import (
+    SITE,
+    check_documents,
+    list_nodes,
+    read_stored_shards,
+    wait_for_placement,
+)
+from tests.process.support import count_embedded_rows, create_texts, put_texts
+from tests.support import wait_until
+
+TEXTS = create_texts("case", 400)
+FIRST, SECOND, THIRD, SPARE = list_nodes(0, 1, 2, 3)
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    cluster = start_cluster(settings=SETTINGS | {"repair_delay_s": 5}, sites=1, shards=2, spares_per_site=1)
+    put_texts(cluster, TEXTS)
+    return cluster
+
+
+def test_dead_node_is_replaced_and_returns_as_the_next_spare(cluster):
+    admin, loader, canary = (
+        cluster.create_client(role="admin"),
+        cluster.create_client(role="loader"),
+        create_canary(),
+    )
+    assert cluster.get_process(SPARE).shards == read_stored_shards(cluster, SPARE) == []
+    loader.put_document("canary", canary)
+
+    with run_load(cluster, [SITE]) as load:
+        cluster.kill(FIRST)
+        assert wait_for_placement(admin, lambda shards: shards[SPARE])[FIRST] == ()
+    status = admin.get_status()
+    assert status.healthy
+    assert [each.split()[0] for each in status.problems] == [FIRST]
+    assert count_embedded_rows(admin) == 0
+
+    loader.delete_document("canary")
+    with pytest.raises(ErasureIncompleteError, match=f"{FIRST}: does not answer"):
+        admin.erase_deleted_documents()
+    cluster.restart(FIRST)
+    wait_until(lambda: read_stored_shards(cluster, FIRST) == [])
+    admin.erase_deleted_documents()
+    assert find_files(cluster, canary) == []
+
+    cluster.wipe(SECOND)
+    wait_for_placement(admin, lambda shards: shards[FIRST])
+    cluster.wipe(THIRD)
+    cluster.restart(THIRD)
+    cluster.wait_until_healthy()
+    check_documents(cluster, [*TEXTS, *load.written_ids[SITE]])
+    assert admin.get_policy().closed_reason is None
