@@ -94,3 +94,15 @@ def test_a_merge_waits_for_free_disk_space(replica, tmp_path, monkeypatch):
         await tasks.close()
 
     asyncio.run(run_scenario())
+
+
+def test_a_single_put_does_not_stay_pending(replica, tmp_path):
+    async def run_scenario():
+        _, tasks = await start_maintenance(replica, tmp_path / "node")
+        await replica.put_and_wait_for_build("first")
+        replica.put_text("beta")
+        await wait_until(lambda: not replica.terms.get_view().pending_parts)
+        assert replica.find_word("beta") == {"only"}
+        await tasks.close()
+
+    asyncio.run(run_scenario())

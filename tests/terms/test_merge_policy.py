@@ -20,7 +20,7 @@ def merge_due_segments(segments, rows_per_s, max_bytes=10**9):
 
 @pytest.mark.parametrize(
     ("rows_per_s", "build_rows", "max_mean_count", "max_amplification"),
-    [(40, 32, 3.5, 45), (2_000, 400, 6.5, 7.5), (20_000, 4_000, 7, 5)],
+    [(1, 8, 3, 150), (40, 24, 3.2, 70), (1_000, 200, 7, 8), (20_000, 4_000, 7, 5)],
 )
 def test_segment_count_and_write_amplification(rows_per_s, build_rows, max_mean_count, max_amplification):
     segments, counts, written_size, row_count = [], [], 0, 1_250_000

@@ -10,9 +10,9 @@ from tenbridge.terms.segment import MAX_SEGMENT_ROWS, Segment
 
 # During a bulk load, four segments of equal size become one.
 MIN_SIZE_RATIO = 1 / 3
-MAX_SIZE_RATIO = 16.0
+MAX_SIZE_RATIO = 64.0
 # Between those limits, each level of a shard rewrites about this many rows per second.
-MERGED_ROWS_PER_S = 2_000
+MERGED_ROWS_PER_S = 1_000
 
 
 def compute_size_ratio(rows_per_s: float) -> float:

@@ -200,15 +200,21 @@ class ShardTerms:
         )
 
     def plan_build(
-        self, rows_per_s: float, running_job: TermJob | None = None, purged_rows: RowSnapshot | None = None
+        self,
+        rows_per_s: float,
+        running_job: TermJob | None = None,
+        purged_rows: RowSnapshot | None = None,
+        is_forced: bool = False,
     ) -> TermJob | None:
-        """Return a job that indexes pending rows."""
+        """Return a job that indexes pending rows. With `is_forced`, they need not be many."""
         if not self._prepare_planning(running_job, purged_rows):
             return None
         view = self._view
         pending = view.pending_parts
         if not pending or not (
-            self.is_build_due() if purged_rows is None else pending[0].start < purged_rows.row_count
+            (is_forced or self.is_build_due())
+            if purged_rows is None
+            else pending[0].start < purged_rows.row_count
         ):
             return None
         index = view.parts.index(pending[0])

@@ -51,10 +51,12 @@ class _ShardJobs:
         self.build_lock = asyncio.Lock()
         self.wake_event = asyncio.Event()
         self.running_jobs: list[TermJob] = []
+        self.is_build_forced = False
         self._write_rate = WriteRate()
 
     def plan_build(self, purged_rows: RowSnapshot | None = None) -> TermJob | None:
-        return self.replica.terms.plan_build(self._measure_rows_per_s(), self._get_running_job(), purged_rows)
+        terms, is_forced, self.is_build_forced = self.replica.terms, self.is_build_forced, False
+        return terms.plan_build(self._measure_rows_per_s(), self._get_running_job(), purged_rows, is_forced)
 
     def plan_merge(self, max_bytes: float, may_compact: bool) -> TermJob | None:
         terms, running_job = self.replica.terms, self._get_running_job()
@@ -132,6 +134,10 @@ class TermMaintenance:
         if may_compact:
             self._next_compaction_time = read_clock() + COMPACTION_INTERVAL_S
         for jobs in self._jobs:
+            # A shard with few writes would otherwise keep several pending parts, for which every search pays.
+            if jobs.replica.terms.get_view().pending_parts:
+                jobs.is_build_forced = True
+                jobs.wake_event.set()
             while await asyncio.shield(self._run_merge(jobs, may_compact)):
                 pass
 
