@@ -1,7 +1,6 @@
 """Deletes the oldest half of one site's documents through the API, while searches run at a fixed rate."""
 
 import argparse
-import asyncio
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -9,16 +8,21 @@ from functools import partial
 from pathlib import Path
 
 from benchmarks.api import wait_until
-from benchmarks.catch_up import CORPUS_SEED, INDEXING_S_PER_DOCUMENT, TIMEOUT_S, measure_fault
+from benchmarks.cluster import read_cluster
 from benchmarks.corpus import QueryGenerator, format_document_id, get_corpus
 from benchmarks.interfaces import open_client
+from benchmarks.interference.traffic import Traffic, format_outcomes
+from benchmarks.profiles import Dataset
 from tenbridge import Client
 from tenbridge.cluster.launcher import Launcher
+from tenbridge.cluster.state import STATE_FILE
 
 CASE_DOCUMENTS = 10
 REQUEST_DOCUMENTS = 10_000
 LOAD_CONCURRENCY = 4
-DEFAULT_SEARCH_TIMEOUT_MS = 1_000
+CORPUS_SEED = 1
+TIMEOUT_S = 600
+INDEXING_S_PER_DOCUMENT = 5e-5
 
 
 def put_documents(client: Client, indices: range) -> None:
@@ -69,6 +73,13 @@ def main() -> None:
     expected_count = arguments.documents - case_count * CASE_DOCUMENTS
     generator = QueryGenerator(get_corpus(CORPUS_SEED), [arguments.documents], seed=1)
     texts = [query.text for query in generator.generate_queries(5_000)]
+    dataset = Dataset(
+        site_count=1,
+        document_count=arguments.documents,
+        training_pairs_per_site=0,
+        round_count=0,
+        seed=CORPUS_SEED,
+    )
     with tempfile.TemporaryDirectory() as directory:
         launcher = Launcher(Path(directory))
         try:
@@ -82,10 +93,10 @@ def main() -> None:
             )
             time.sleep(INDEXING_S_PER_DOCUMENT * arguments.documents)
             run_deletes = partial(delete_oldest_documents, client, case_count, by_case=arguments.by_case)
+            traffic = Traffic(read_cluster(Path(directory, STATE_FILE)), dataset)
             for name, run_phase in (("idle", partial(time.sleep, 3)), ("deleting", run_deletes)):
-                asyncio.run(
-                    measure_fault(name, state, texts, arguments.rate, run_phase, DEFAULT_SEARCH_TIMEOUT_MS)
-                )
+                traffic.run_beside(run_phase, arguments.rate, put_rate=0)
+                print(name, format_outcomes(traffic.searches), flush=True)
             blocker = f"document_count is not {expected_count}"
             wait_until(lambda: None if client.get_status().document_count == expected_count else blocker, 30)
         finally:

@@ -11,6 +11,9 @@ from tenbridge.node.state.shards import LocalShards
 SAMPLE_INTERVAL_S = 0.1
 # An exact scan of fewer rows takes under a millisecond.
 MIN_UNINDEXED_ROWS = 20_000
+# A node that has caught up has at most twice the backlog that a paced bulk load leaves on its peers.
+MAX_RETURN_UNINDEXED_ROWS = 65_536
+MAX_RETURN_PENDING_ROWS = 16_384
 
 
 class ReadinessMonitor:
@@ -20,7 +23,10 @@ class ReadinessMonitor:
         self._is_catching_up = True
 
     def is_catching_up(self) -> bool:
-        """Return whether a search would have to be forwarded, or would scan most rows exactly."""
+        """Return whether a search would have to be forwarded, or would scan most rows exactly.
+
+        That state lasts until the vector and term indexes lack only few rows.
+        """
         if (now := read_clock()) - self._sample_time >= SAMPLE_INTERVAL_S:
             self._sample_time, self._is_catching_up = now, not self._can_serve_quickly(now)
         return self._is_catching_up
@@ -35,4 +41,10 @@ class ReadinessMonitor:
             if not replica.terms.get_view().is_searchable or not replica.verify_history():
                 return False
         unindexed_count = sum(replica.rows.live_count for replica in replicas) - index.indexed_row_count
+        if self._is_catching_up and (
+            unindexed_count > MAX_RETURN_UNINDEXED_ROWS
+            or sum(replica.terms.get_view().pending_row_count for replica in replicas)
+            > MAX_RETURN_PENDING_ROWS
+        ):
+            return False
         return unindexed_count <= max(MIN_UNINDEXED_ROWS, index.indexed_row_count)
