@@ -10,10 +10,12 @@ from tests.placement.support import (
     check_documents,
     list_nodes,
     read_stored_shards,
+    resize_site,
     wait_for_placement,
 )
 from tests.process.support import count_embedded_rows, create_texts, put_texts
 from tests.support import wait_until
+from tests.support.commands import run_command
 
 TEXTS = create_texts("case", 400)
 FIRST, SECOND, THIRD, SPARE = list_nodes(0, 1, 2, 3)
@@ -58,3 +60,19 @@ def test_dead_node_is_replaced_and_returns_as_the_next_spare(cluster):
     cluster.wait_until_healthy()
     check_documents(cluster, [*TEXTS, *load.written_ids[SITE]])
     assert admin.get_policy().closed_reason is None
+
+
+def test_repaired_site_gets_a_new_spare_and_is_restored_from_nothing(cluster, tmp_path):
+    admin = cluster.create_client(role="admin", read_retry_timeout_s=60)
+    cluster.kill(SECOND)
+    wait_for_placement(admin, lambda shards: shards[SPARE])
+    admin.create_backup(tmp_path / "backup")
+    resize_site(cluster, 3)
+    assert cluster.list_names("node") == list_nodes(0, 2, 3, 4)
+    assert not list(cluster.directory.glob(f"data/{SECOND}/documents"))
+
+    cluster.wipe(*cluster.list_names("node"))
+    run_command("cluster", "restore", tmp_path / "backup", "--directory", cluster.directory)
+    cluster.wait_until_healthy()
+    assert wait_for_placement(admin, bool)[SPARE] == (0, 1)
+    check_documents(cluster, list(TEXTS))

@@ -43,6 +43,7 @@ from tenbridge.protocol.backup import (
 from tenbridge.protocol.data_loss import DataLoss
 from tenbridge.protocol.generations import GENERATION_DURATION_MS, get_generation
 from tenbridge.protocol.method import Empty
+from tenbridge.protocol.placement import create_placement
 from tenbridge.protocol.policy import RESTORE_REASON
 from tenbridge.protocol.status import GET_NODE_STATUS
 from tenbridge.protocol.versions import Manifest, RolloutRecord
@@ -53,7 +54,7 @@ from tenbridge.storage.database import open_database, translate_errors
 from tenbridge.storage.document_store import start_restored_generation
 from tenbridge.storage.generation import read_generation, write_generation
 from tenbridge.storage.models import ModelStore
-from tenbridge.storage.placement import record_placement
+from tenbridge.storage.placement import open_placement_file, record_placement
 from tenbridge.storage.record_file import RECORD_FILE
 from tenbridge.storage.shard_recovery import accept_installed_state
 from tenbridge.storage.shard_state import ControlState
@@ -173,6 +174,9 @@ def install_backup(backup_path: Path, config_path: Path, plan: RestorePlan, *, d
             terms = _unpack_backup(backup_path, plan, shards, staging, ModelStore(directory / "models"))
             discard_shard_data(directory)
             record_placement(directory, site)
+            # It supersedes the placements in the backup, and those that other processes remember.
+            placement = msgspec.structs.replace(create_placement(site), revision=plan.generation)
+            open_placement_file(directory).write_value({site.name: placement})
             write_generation(directory, plan.generation)
             staging.rename(directory / "documents")
             sync_path(directory)
@@ -229,6 +233,7 @@ def _unpack_backup(
     model_parts: defaultdict[str, list[bytes]] = defaultdict(list)
     with ExitStack() as resources, translate_errors(directory):
         databases: dict[int, Rdict] = {}
+        directory.mkdir()
         for shard in shards:
             path = directory / f"shard-{shard}" / "0"
             path.mkdir(parents=True)
