@@ -115,7 +115,7 @@ def test_slow_hybrid_scan_restarts_in_the_idle_long_threads(
 
     def search_slowly(scan, queries, limits, lexical=None, time_limit_s=math.inf):
         shard_counts.append(len(scan.shards))
-        if time_limit_s < math.inf:
+        if time_limit_s < 1:
             raise TimeoutError
         return search(scan, queries, limits)
 

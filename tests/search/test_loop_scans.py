@@ -11,7 +11,7 @@ import pytest
 from tenbridge.index.version_index import PreparedScan
 from tenbridge.node.search import costs, local
 from tenbridge.node.search.costs import LoopBudget, ScanCosts
-from tenbridge.protocol.search import QueryBatch, SearchOptions
+from tenbridge.protocol.search import QueryBatch, SearchOptions, ShardReply
 from tests.search.test_node_search import Node, use_event_loop
 
 
@@ -38,7 +38,7 @@ def test_scan_beyond_its_time_limit_moves_to_the_short_and_then_the_long_threads
 
     def search_slowly(scan, queries, limits, lexical=None, time_limit_s=math.inf):
         calls.append((threading.current_thread() is threading.main_thread(), time_limit_s))
-        if time_limit_s < math.inf:
+        if time_limit_s < 1:
             raise TimeoutError
         return search(scan, queries, limits, lexical)
 
@@ -49,7 +49,27 @@ def test_scan_beyond_its_time_limit_moves_to_the_short_and_then_the_long_threads
 
     use_event_loop(monkeypatch)
     asyncio.run(run_search())
-    assert calls == [(True, local.MAX_LOOP_HOLD_S), (False, local.MAX_SHORT_SCAN_S), (False, math.inf)]
+    assert calls[:2] == [(True, local.MAX_LOOP_HOLD_S), (False, local.MAX_SHORT_SCAN_S)]
+    assert len(calls) == 3 and not calls[2][0]
+
+
+def test_scan_that_exceeds_the_timeout_is_stopped(indexed_shards, monkeypatch):
+    time_limits_s = []
+
+    def search_forever(scan, queries, limits, lexical=None, time_limit_s=math.inf):
+        time_limits_s.append(time_limit_s)
+        raise TimeoutError
+
+    async def run_search():
+        node = Node(indexed_shards, 0)
+        monkeypatch.setattr(PreparedScan, "search", search_forever)
+        for peer in node.network.sites["site-00"]:
+            peer.handler = lambda _: ShardReply(failure="timeout")
+        return await node.start_search(timeout_s=30).future
+
+    use_event_loop(monkeypatch)
+    assert asyncio.run(run_search()).failure == "incomplete"
+    assert len(time_limits_s) == 3 and time_limits_s[2] <= 60
 
 
 def test_stall_before_a_short_scan_is_hedged_and_cancelled(indexed_shards, monkeypatch):

@@ -186,6 +186,7 @@ class _LocalSearch:
         self._results: dict[int, BatchHits] = {}
         self._queue_delay_s = math.inf
         self._snapshot_time = 0.0
+        self._is_last_stage = False
 
     def run_plan(self, plan: SearchPlan, confirmed_shards: tuple[int, ...]) -> None:
         if plan.unconfirmed_shards:
@@ -236,7 +237,10 @@ class _LocalSearch:
         self._snapshot_time, executor = read_clock(), searcher.select_executor(batch)
         expected_s = searcher.costs.estimate_seconds(batch) if _is_single_step(batch) else 0.0
         batches = _divide_batch(batch, scan, expected_s, executor.thread_count)
-        if executor is searcher.executors[CostClass.SHORT]:
+        self._is_last_stage = executor is not searcher.executors[CostClass.SHORT]
+        if self._is_last_stage:
+            scan = self._limit_to_timeout(scan)
+        else:
             is_divisible = self._count_shard_parts() > 1
             if is_divisible and len(batches) == 1 and expected_s > MAX_UNDIVIDED_SCAN_S:
                 self._submit_long_scan(plan, scan)
@@ -246,6 +250,10 @@ class _LocalSearch:
         parts = [(part, scan, expected_s and searcher.costs.estimate_seconds(part)) for part in batches]
         self._submit_parts(plan, executor, parts, join_queries)
 
+    def _limit_to_timeout(self, scan: ShardScan) -> ShardScan:
+        """Nothing else stops a search of the index. Its own estimates may be too high, hence the factor."""
+        return dataclasses.replace(scan, time_limit_s=2 * (self._deadline - self._snapshot_time))
+
     def _count_shard_parts(self) -> int:
         """Only the postings are divided, so a dense search gains nothing."""
         idle_count = self._searcher.executors[CostClass.LONG].idle_thread_count
@@ -253,6 +261,7 @@ class _LocalSearch:
 
     def _submit_long_scan(self, plan: SearchPlan, scan: ShardScan) -> None:
         batch, executor = self._request.batch, self._searcher.executors[CostClass.LONG]
+        self._is_last_stage, scan = True, self._limit_to_timeout(scan)
         if len(batch.limits) > MAX_PART_QUERIES:
             batches = _divide_batch(batch, scan, MAX_SHORT_SCAN_S, executor.thread_count)
             self._submit_parts(plan, executor, [(part, scan, 0.0) for part in batches], join_queries)
@@ -299,8 +308,11 @@ class _LocalSearch:
                     self._searcher.costs.record_scan(batch, sum([job.service_s for job in self._jobs]))
                 hits = combine_hits([self._results[index] for index in range(len(self._results))])
                 self._send_reply(self._searcher.create_reply(plan, hits, delay_s))
-        elif isinstance(result, TimeoutError) and plan.scan is not None:
-            self._submit_long_scan(plan, plan.scan)
+        elif isinstance(result, TimeoutError):
+            if self._is_last_stage or plan.scan is None:
+                self._send_reply(ShardReply(queue_delay_s=delay_s, failure="timeout"))
+            else:
+                self._submit_long_scan(plan, plan.scan)
         elif isinstance(result, InvalidVectorError):
             self._handle_invalid_vector(result)
         elif isinstance(result, TenbridgeError):
