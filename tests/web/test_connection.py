@@ -270,3 +270,17 @@ async def test_waiting_connections_are_accepted_in_one_turn(tmp_path):
         for each in clients + accepted_sockets:
             each.close()
         assert counts_after_turn[0] > 1
+
+
+@run_on_uvloop
+async def test_handshakes_wait_for_a_slot_that_no_silent_or_unfinished_one_holds(tmp_path):
+    async with start_server(tmp_path) as state:
+        for data in [b"", b"\x16"] * 2 * server.MAX_HANDSHAKES_PER_TURN:
+            await state.open_client(data, uses_tls=False)
+        slots = state.server._handshake_slots
+        for _ in range(server.MAX_HANDSHAKES_PER_TURN):
+            await slots.acquire()
+        opening = asyncio.create_task(state.open_client())
+        assert not (await asyncio.wait([opening], timeout=0.1))[0]
+        slots.release()
+        assert (await (await opening).send_request("GET", "/livez")).status == 200

@@ -75,6 +75,7 @@ class HttpProtocol(web.RequestHandler):
         self._refusal = b""
         self._on_close = on_close
         self._handshake: asyncio.Task[object] | None = None
+        self._unclaimed_socket: socket.socket | None = None
         # aiohttp resets `transport` when it starts to close it.
         self._tls_transport: asyncio.Transport | None = None
         self._response_bytes = 0
@@ -100,10 +101,25 @@ class HttpProtocol(web.RequestHandler):
     def _is_waiting_for_body(self) -> bool:
         return not (self._request_parser.body.is_eof() or self._messages or self._reading_paused)
 
-    def start_handshake(self, client_socket: socket.socket, context: ssl.SSLContext) -> None:
-        self._handshake = self._loop.create_task(
-            self._loop.connect_accepted_socket(lambda: self, client_socket, ssl=context)
-        )
+    def start_handshake(
+        self, client_socket: socket.socket, context: ssl.SSLContext, slots: asyncio.Semaphore
+    ) -> None:
+        """Once the client has sent its first message, hold one of `slots` for a turn of the event loop."""
+
+        async def run_handshake() -> None:
+            is_readable = asyncio.Event()
+            self._loop.add_reader(client_socket, is_readable.set)
+            try:
+                await is_readable.wait()
+            finally:
+                self._loop.remove_reader(client_socket)
+            async with slots:
+                await asyncio.sleep(0)
+            self._unclaimed_socket = None
+            await self._loop.connect_accepted_socket(lambda: self, client_socket, ssl=context)
+
+        self._unclaimed_socket = client_socket
+        self._handshake = self._loop.create_task(run_handshake())
         self._handshake.add_done_callback(self._finish_handshake)
 
     def check_progress(self, elapsed_s: float) -> None:
@@ -205,6 +221,8 @@ class HttpProtocol(web.RequestHandler):
 
     def _finish_handshake(self, handshake: "asyncio.Task[object]") -> None:
         self._handshake = None
+        if self._unclaimed_socket is not None:
+            self._unclaimed_socket.close()
         if handshake.cancelled() or handshake.exception() is not None:
             self._on_close(self)
 

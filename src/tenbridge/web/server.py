@@ -26,8 +26,9 @@ DRAIN_IDLE_PERIOD_S = 0.25
 SHUTDOWN_TIMEOUT_S = 2.0
 CONNECTION_BACKLOG = 2048
 MAX_CONNECTIONS = 4096
-# A busy event loop has few turns. The limit bounds the time that TLS handshakes take from one of them.
-MAX_ACCEPTS_PER_TURN = 4
+MAX_ACCEPTS_PER_TURN = 16
+# A TLS handshake takes 0.4 to 3 ms, depending on the key exchange, and delays the open connections as long.
+MAX_HANDSHAKES_PER_TURN = 4
 CHECK_INTERVAL_S = 1.0
 # Spreads the TLS handshakes of the clients that are asked to reconnect.
 RECONNECTIONS_PER_S = 400
@@ -51,6 +52,7 @@ class HttpsServer:
         self._listeners: list[socket.socket] = []
         # An insertion-ordered set, so that the oldest of equally stalled connections is evicted.
         self._connections: dict[HttpProtocol, None] = {}
+        self._handshake_slots = asyncio.Semaphore(MAX_HANDSHAKES_PER_TURN)
         self._tasks = TaskSet()
         # Receives each accepted socket.
         self.dispatch_connection: Callable[[socket.socket], None] = self.serve_connection
@@ -97,7 +99,7 @@ class HttpsServer:
             cast(web.Server, self._runner.server), self._remove_connection, self._screen
         )
         self._connections[connection] = None
-        connection.start_handshake(client_socket, self.context)
+        connection.start_handshake(client_socket, self.context, self._handshake_slots)
 
     def release_connections(self) -> None:
         """End each open connection with a `Connection: close` response, so that no request fails."""

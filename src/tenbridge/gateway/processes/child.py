@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import math
 import os
 import socket
 import sys
@@ -29,7 +28,6 @@ from tenbridge.protocol.audit import AuditChunk
 from tenbridge.protocol.method import Empty
 from tenbridge.protocol.status import ProcessFigures
 from tenbridge.service import TaskSet, run_service
-from tenbridge.web.server import MAX_ACCEPTS_PER_TURN
 
 AUDIT_FORWARD_DELAY_S = 0.02
 PARENT_CHECK_INTERVAL_S = 1.0
@@ -160,11 +158,10 @@ class ChildGateway(GatewayProcess):
     async def render_metrics(self) -> bytes:
         return await self._channel.call(messages.RENDER_METRICS, Empty())
 
-    def receive_connections(self, handoff: socket.socket, max_count: float = MAX_ACCEPTS_PER_TURN) -> None:
+    def receive_connections(self, handoff: socket.socket) -> None:
         with contextlib.suppress(BlockingIOError):
-            while max_count > 0 and (descriptors := socket.recv_fds(handoff, 1, 1)[1]):
+            while descriptors := socket.recv_fds(handoff, 1, 1)[1]:
                 self.server.serve_connection(socket.socket(fileno=descriptors[0]))
-                max_count -= 1
 
     def _exchange_state(self, parent: messages.ParentState) -> messages.ChildState:
         self.audit.adopt_state(parent.audit)
@@ -206,7 +203,7 @@ async def serve(stop_requested: asyncio.Event) -> None:
         loop.remove_reader(handoff)
         # From here on, the parent serves the connections that it fails to pass.
         handoff.shutdown(socket.SHUT_RD)
-        gateway.receive_connections(handoff, math.inf)
+        gateway.receive_connections(handoff)
         await gateway.stop_serving()
         # The parent holds the records even if it cannot write them yet.
         with contextlib.suppress(OSError):
