@@ -134,11 +134,11 @@ AVX512 static size_t select_rows_avx512(uint8_t *levels, size_t word_count, uint
 
 const BitmapKernels *get_bitmap_kernels(void) {
 #ifdef __x86_64__
-    static const BitmapKernels avx512 = {translate_codes_avx512, add_levels_avx512, select_rows_avx512};
-    static const BitmapKernels avx2 = {translate_codes_portable, add_levels_avx2, select_rows_avx2};
+    static const BitmapKernels avx512 = {translate_codes_avx512, add_levels_avx512, select_rows_avx512, 200};
+    static const BitmapKernels avx2 = {translate_codes_portable, add_levels_avx2, select_rows_avx2, 40};
     if (kernels == &avx512_kernels) return &avx512;
     if (kernels == &avx2_kernels) return &avx2;
 #endif
-    static const BitmapKernels portable = {translate_codes_portable, add_levels_portable, select_rows_portable};
+    static const BitmapKernels portable = {translate_codes_portable, add_levels_portable, select_rows_portable, 20};
     return &portable;
 }

@@ -1,4 +1,4 @@
-/* Kernels that bound the scores of dense lists, one byte per row. A `word_count` is a multiple of
+/* Kernels that bound the scores of lists, one byte per row. A `word_count` is a multiple of
  * WORDS_PER_RANK. */
 #pragma once
 
@@ -18,6 +18,8 @@ typedef struct {
     /* Outputs `first` for each row of at least the positive `min_level`, with its offset added to the row. Clears
      * the levels, and returns the number of matches. The output needs one spare element. */
     size_t (*select_rows)(uint8_t *levels, size_t word_count, uint8_t min_level, Match first, Match *matches);
+    /* Refining one match costs as much as a pass over the levels of this many rows. */
+    size_t rows_per_match;
 } BitmapKernels;
 
 /* For the instruction set of `kernels`. */

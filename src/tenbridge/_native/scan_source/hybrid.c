@@ -47,8 +47,6 @@ static const float DENSE_LIMIT_EXPONENT = 0.4f, VECTORS_PER_DENSE_HIT = 24, ESTI
 static const float MAX_DEFERRED_SCORE = 0.1f;
 /* With dense lists, terms stay unread if together they can add at most this share of the required score. */
 static const float MAX_UNREAD_SHARE = 0.15f;
-/* Refining a match costs as much as one pass over the levels of this many rows. */
-static const float ROWS_PER_MATCH = 200;
 /* The share of a read that a lower bound saves, if it makes a list non-essential. */
 static const float SAVED_READ_SHARE = 0.4f;
 /* A deeper vector search saves all candidates if this share of the hits is within NEAR_SPREADS of the bound. */
@@ -238,8 +236,8 @@ static size_t count_bounded_lists(const RowChunk *chunk, const PartLists *lists,
     }
     /* If one term suffices for a hit, levels reject few rows. */
     bool is_selective = min_score > lists->lists[essential_count - 1]->max_value >> SCORE_SHIFT;
-    bool is_cheaper = bitmap_count && posting_count * ROWS_PER_MATCH > (bitmap_count + 1) * count_part_rows(chunk->part);
-    return is_selective && is_cheaper ? count : 0;
+    size_t pass_count = posting_count * get_bitmap_kernels()->rows_per_match / count_part_rows(chunk->part);
+    return is_selective && bitmap_count && pass_count > bitmap_count ? count : 0;
 }
 
 static void remove_dead_matches(Search *search, RowChunk *chunk) {
