@@ -108,8 +108,9 @@ void finish_reads(RowChunk *chunk, PostingList *const *lists, size_t list_count)
             chunk->read_bytes += range.count;
         } else {
             /* The posting that ended the read is verified too. */
-            uint32_t stop_index = list->stop_index + (list->stop_index < stored->count);
-            if (list->start_index < stop_index) verify_read(chunk->part, stored->postings + list->start_index, stored->postings + stop_index);
+            const uint32_t *start = stored->postings + list->start_index;
+            const uint32_t *stop = stored->postings + list->stop_index + (list->stop_index < stored->count);
+            if (start < stop) verify_read(chunk->part, start, stop);
             chunk->read_bytes += (list->stop_index - list->start_index) * sizeof(uint32_t);
             list->start_index = list->stop_index, list->stop_row = chunk->stop;
         }
