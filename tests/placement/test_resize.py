@@ -13,6 +13,8 @@ from tenbridge.cluster.launcher import Launcher
 from tenbridge.cluster.ports import PortReservation
 from tenbridge.config import encode_config
 from tenbridge.errors import ConflictError, InvalidRequestError
+from tenbridge.index.segment import open_segment
+from tenbridge.node.builds.segment_sharing import MIN_SHARED_ROWS
 from tenbridge.placement.layout import place_shards
 from tests.operations.support import SETTINGS, open_organisation, run_load, run_provision_command, train_model
 from tests.placement.support import (
@@ -24,7 +26,7 @@ from tests.placement.support import (
     resize_site,
     wait_for_placement,
 )
-from tests.process.support import count_embedded_rows, create_texts, put_texts
+from tests.process.support import Gateway, count_embedded_rows, create_texts, put_texts
 from tests.support import wait_until
 from tests.support.commands import COMMAND, run_command
 
@@ -156,3 +158,19 @@ def test_invalid_resize_changes_nothing(start_cluster):
         admin.resize_site(addresses | {"new": "no port"})
     resize_site(cluster, 3)
     assert (admin.get_status().placement.revision, cluster.state) == (0, state)
+
+
+def test_new_nodes_copy_their_part_of_a_segment(start_cluster):
+    texts = create_texts("case", 2 * MIN_SHARED_ROWS + 4_000)
+    cluster = start_cluster(settings={"first_round_document_count": 0}, sites=1, shards=2)
+    put_texts(cluster, texts)
+    admin = cluster.create_client(role="admin")
+    wait_until(lambda: admin.get_status().builds[0].ready, 120)
+    resize_site(cluster, 6)
+    assert all("copied the first segment" in cluster.read_log(name) for name in list_nodes(3, 4, 5))
+    assert count_embedded_rows(admin) == 0
+    for document_id, text in list(texts.items())[::2_000]:
+        assert Gateway(cluster).search(text)["hits"][0]["id"] == document_id
+    admin.erase_deleted_documents()
+    paths = list(cluster.directory.glob("data/*/indexes/*/*.segment"))
+    assert paths and not any(open_segment(path).header.is_outdated for path in paths)

@@ -50,11 +50,11 @@ class VectorReply(Struct, frozen=True):
 
 
 class SegmentRequest(Struct, frozen=True):
-    """Asks for a part of the file of an index's first segment."""
+    """Asks for a part of the file of an index's first segment. `generations` is by the caller's shards."""
 
     sha256: str
     offset: Annotated[int, Meta(ge=0)]
-    generation: int
+    generations: dict[int, int]
 
 
 class SegmentChunk(Struct, frozen=True):

@@ -247,4 +247,8 @@ class Backfill:
         self._shards.discard_corrupt_vectors(request.sha256, request.shard, start, stop)
         live_rows = replica.rows.find_live_rows(start, stop)
         rows, vectors = self._embedder.require_index(request.sha256).read_vectors(request.shard, live_rows)
-        return VectorReply(rows.tobytes(), vectors.tobytes())
+        reply = VectorReply(rows.tobytes(), vectors.tobytes())
+        # An incoming node has no searches that would limit its own budget.
+        if caller.name not in replica.members:
+            await self._embedder.pace_rows(len(rows), vectors.nbytes)
+        return reply

@@ -1,7 +1,8 @@
 """Lets nodes with equal shards build an index's first segment once, and copy its file.
 
 That segment holds nearly all rows of a new version. The last of these nodes builds it. Any node that gets no
-usable copy builds its own, so a failure costs only time. Measurements are in journal/site-profile.md.
+usable copy builds its own, so a failure costs only time. A new node can also take its shards' part of the
+segment of a node that has more shards. Measurements are in journal/site-profile.md.
 """
 
 import asyncio
@@ -19,7 +20,8 @@ from tenbridge.errors import TenbridgeError, VersionNotReadyError
 from tenbridge.files import sync_path, write_incrementally
 from tenbridge.index.bitmaps import count_set_bits
 from tenbridge.index.jobs import IndexJob
-from tenbridge.index.segment import SegmentHeader, get_segment_path, open_segment
+from tenbridge.index.segment import SegmentHeader, get_segment_path
+from tenbridge.index.segment_shards import open_segment_for_shards
 from tenbridge.limits import TRANSFER_CHUNK_BYTES
 from tenbridge.node.state.shards import LocalShards
 from tenbridge.protocol.method import Identity
@@ -68,14 +70,9 @@ class SegmentSharing:
         row_count = sum(item.stop for item in job.ranges)
         if job.level or row_count < MIN_SHARED_ROWS or path.exists():
             return False
-        request = SegmentRequest(sha256, 0, self._sum_generations())
+        request = SegmentRequest(sha256, 0, self._get_generations())
         temporary_path = path.with_suffix(".copy.tmp")
-        # This node waits only for the builds of the peers before it, so no two nodes wait for each other.
-        timeout_s = MIN_WAIT_S + row_count * MAX_WAIT_S_PER_ROW
-        for peer in self._list_equal_nodes():
-            if peer.name == self._name:
-                timeout_s = 0.0
-                continue
+        for peer, timeout_s in self._list_sources(MIN_WAIT_S + row_count * MAX_WAIT_S_PER_ROW):
             try:
                 if await self._wait_for_segment(peer, request, timeout_s):
                     header = await self._download_segment(peer, request, temporary_path)
@@ -92,17 +89,26 @@ class SegmentSharing:
                 await asyncio.to_thread(temporary_path.unlink, missing_ok=True)
         return False
 
-    def _list_equal_nodes(self) -> list[Peer]:
-        placement, shards = self._site.placement, self._shards.replicas.keys()
-        return [
-            peer
-            for peer in reversed(self._site.peers)
-            if set(placement.get_hosted_shards(peer.name)) == shards
-        ]
+    def _list_sources(self, timeout_s: float) -> list[tuple[Peer, float]]:
+        """Return the peers to ask, each with the time to wait for its build.
 
-    def _sum_generations(self) -> int:
-        """A segment spans all shards of a node. Generations only increase, so a sum identifies them."""
-        return sum(map(self._shards.get_generation, self._shards.replicas))
+        This node waits only for the equal nodes after it, so no two nodes wait for each other.
+        """
+        placement, shards = self._site.placement, set(self._shards.replicas)
+        is_incoming = not self._shards.serving_replicas
+        larger_nodes, equal_nodes = [], []
+        for peer in reversed(self._site.peers):
+            peer_shards = set(placement.get_hosted_shards(peer.name))
+            if peer.name == self._name:
+                timeout_s = 0.0
+            elif peer_shards == shards:
+                equal_nodes.append((peer, timeout_s))
+            elif peer_shards > shards and is_incoming:
+                larger_nodes.append((peer, 0.0))
+        return larger_nodes + equal_nodes
+
+    def _get_generations(self) -> dict[int, int]:
+        return {shard: self._shards.get_generation(shard) for shard in self._shards.replicas}
 
     async def _wait_for_segment(self, peer: Peer, request: SegmentRequest, timeout_s: float) -> bool:
         start_time = building_time = read_clock()
@@ -131,7 +137,8 @@ class SegmentSharing:
                 await asyncio.to_thread(write_incrementally, file, chunk.content)
                 await self._pacer.pace_step(len(chunk.content), len(chunk.content) / chunk.total_bytes)
         await asyncio.to_thread(sync_path, path)
-        return await asyncio.to_thread(lambda: open_segment(path).header)
+        shards = sorted(self._shards.replicas)
+        return await asyncio.to_thread(lambda: open_segment_for_shards(path, shards).header)
 
     async def _check_header(self, header: SegmentHeader, job: IndexJob) -> bool:
         """The segment must hold no row that this node has erased, and reflect no put that it has not applied.
@@ -152,13 +159,17 @@ class SegmentSharing:
         )
 
     async def _read_chunk(self, caller: Identity, request: SegmentRequest) -> SegmentChunk:
-        if request.generation != self._sum_generations() or request.sha256 not in self._shards.indexes:
+        has_same_rows = request.generations.items() <= self._get_generations().items()
+        if not has_same_rows or request.sha256 not in self._shards.indexes:
             raise VersionNotReadyError(
-                f"this node has no index for sha256={request.sha256} in generation={request.generation}"
+                f"this node has no index for sha256={request.sha256} in generations={request.generations}"
             )
         is_building = request.sha256 in self._building_digests and not self.is_build_stalled(request.sha256)
         path = get_segment_path(self._directory / request.sha256, 0)
         content, total_bytes = await asyncio.to_thread(_read_file_range, path, request.offset)
+        # An incoming node has no searches that would limit its own budget.
+        if content and not any(caller.name in replica.members for replica in self._shards.replicas.values()):
+            await self._pacer.pace_step(len(content), len(content) / total_bytes)
         return SegmentChunk(content, is_building, total_bytes)
 
 

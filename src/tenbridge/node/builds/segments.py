@@ -20,6 +20,7 @@ from tenbridge.node.state.shards import LocalShards
 from tenbridge.node.state.verification import verify_vectors
 from tenbridge.node.worker.client import WorkerClient
 from tenbridge.node.worker.jobs import BuildJob
+from tenbridge.protocol.configuration import ReplicaState
 from tenbridge.service import FALLBACK_INTERVAL_S, TaskSet
 from tenbridge.storage.rows import RowSnapshot
 
@@ -56,11 +57,13 @@ class IndexMaintenance:
             self._start_due_jobs, FALLBACK_INTERVAL_S, "maintain indexes", self._wake_event
         )
         self._planned_change_count = 0
+        self._has_deferred_build = False
         tasks.run_periodically(self._watch_writes, INTERVAL_S, "watch writes")
 
     async def _watch_writes(self) -> None:
         change_count = sum(2 * rows.row_count - rows.live_count for rows in self._get_snapshots().values())
-        if self._failures or abs(change_count - self._planned_change_count) >= MIN_URGENT_CHANGES:
+        is_retry_due, self._has_deferred_build = self._has_deferred_build or self._failures, False
+        if is_retry_due or abs(change_count - self._planned_change_count) >= MIN_URGENT_CHANGES:
             self._planned_change_count = change_count
             self._wake_event.set()
 
@@ -122,6 +125,11 @@ class IndexMaintenance:
         snapshots = self._get_snapshots().items()
         return any(rows.live_count and index.is_complete(shard, rows) for shard, rows in snapshots)
 
+    def _is_copying_shards(self) -> bool:
+        """A first segment of only some rows would be built in vain, and prevent the copy of a peer's."""
+        states = (ReplicaState.UNLISTED, ReplicaState.CATCHING_UP)
+        return any(replica.log.state in states for replica in self._shards.replicas.values())
+
     def _get_snapshots(self) -> dict[int, RowSnapshot]:
         return {shard: replica.rows for shard, replica in self._shards.replicas.items()}
 
@@ -129,6 +137,9 @@ class IndexMaintenance:
         """The caller must await the result. An index waits for its backfill, so it is built only once."""
         index = self._shards.get_index(sha256)
         if index is None or not (self._is_complete(index) or (purge and self._has_complete_shard(index))):
+            return None
+        if not index.indexed_row_count and self._is_copying_shards():
+            self._has_deferred_build = True
             return None
         if (job := index.plan_job(self._get_snapshots(), purge, self._running_jobs[sha256])) is None:
             return None

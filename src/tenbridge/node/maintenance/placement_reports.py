@@ -59,7 +59,7 @@ class PlacementReporter:
             or replica.record is None
             or not (replica.log.is_caught_up and replica.verify_history())
         ):
-            return ReplicaReport("documents")
+            return ReplicaReport("documents", replica.log.transfers.download_fraction or 0.0)
         stages = [
             self._find_stage(replica, model, model.sha256 in indexed_digests) for model in record.models
         ]
