@@ -1,28 +1,30 @@
-"""Searches one site at a fixed rate while its replicas move, and compares the moves with the disk's speed.
-
-The cluster's directory is kept for further runs.
-"""
+"""Moves the first site's replicas while it gets puts, and another site searches it. See docs/resizing.md."""
 
 import argparse
-import asyncio
 import os
 import time
 from collections import defaultdict
 from functools import partial
 from pathlib import Path
 
-from benchmarks.catch_up import CORPUS_SEED, TIMEOUT_S, load_site, measure_fault
-from benchmarks.corpus import QueryGenerator, get_corpus
+from benchmarks.api import ClusterApi
+from benchmarks.arguments import add_executable_argument, parse_count, parse_positive
+from benchmarks.cluster import LocalCluster
 from benchmarks.interfaces import SITE, open_client
+from benchmarks.interference.traffic import Traffic, format_outcomes
+from benchmarks.preparation import prepare_cluster, read_preparation, wait_until_settled
+from benchmarks.profiles import Dataset
+from benchmarks.run import configure_process
 from tenbridge import Client
 from tenbridge.cluster.launcher import Launcher
 from tenbridge.cluster.resizing import resize_local_site
-from tenbridge.cluster.state import STATE_FILE, load_cluster_state
+from tenbridge.cluster.state import load_cluster_state
 from tenbridge.protocol.placement import PlacementStatus
 
 REPAIR_DELAY_S = 10
 POLL_INTERVAL_S = 0.5
-SEARCH_TIMEOUT_MS = 1_000
+STEADY_DURATION_S = 10
+RESIZE_TIMEOUT_S = 3_600
 DISK_PROBE_BYTES = 1 << 30
 
 
@@ -74,17 +76,15 @@ def describe_size(data_directory: Path) -> str:
     return " ".join(f"{name}={size / 1e9:.2f}" for name, size in sizes.items()) + " GB"
 
 
-def wait_until_indexed(admin: Client) -> PlacementStatus:
-    while True:
-        status = admin.get_status()
-        if status.healthy and status.builds[0].ready and status.placement and not status.placement.is_moving:
-            return status.placement
+def find_serving_node(admin: Client) -> str:
+    while (placement := admin.get_status().placement) is None or placement.is_moving:
         time.sleep(POLL_INTERVAL_S)
+    return next(node.name for node in placement.nodes if node.shards)
 
 
 def repair_node(launcher: Launcher, admin: Client, timeline: MoveTimeline) -> None:
     """The killed node returns afterwards, and becomes the next spare."""
-    name = next(node.name for node in wait_until_indexed(admin).nodes if node.shards)
+    name = find_serving_node(admin)
     launcher.stop_processes([name], grace_period_s=0)
     while True:
         if placement := admin.get_status().placement:
@@ -100,45 +100,62 @@ def repair_node(launcher: Launcher, admin: Client, timeline: MoveTimeline) -> No
         time.sleep(POLL_INTERVAL_S)
 
 
+def run_step(step: str, launcher: Launcher, admin: Client, timeline: MoveTimeline) -> None:
+    if step == "steady":
+        time.sleep(STEADY_DURATION_S)
+    elif step == "repair":
+        repair_node(launcher, admin, timeline)
+    else:
+        resize_local_site(launcher, SITE, int(step), RESIZE_TIMEOUT_S, timeline.record_status)
+
+
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("directory", type=Path)
-    parser.add_argument("steps", nargs="*", help="`repair`, or the number of nodes of a resize")
-    parser.add_argument("--documents", type=int, default=400_000)
-    parser.add_argument("--rate", type=float, default=500, help="searches per second")
+    parser = argparse.ArgumentParser("python -m benchmarks.moves", description=__doc__)
+    parser.add_argument("directory", type=Path, help="keeps the cluster's data for further runs")
+    parser.add_argument("steps", nargs="*", help="`steady`, `repair`, or the number of nodes of a resize")
+    add_executable_argument(parser)
+    parser.add_argument(
+        "--documents", type=parse_count, default=1_000_000, help="15/16 are at the first site"
+    )
+    parser.add_argument("--search-rate", type=parse_positive, default=300, help="per second")
+    parser.add_argument("--put-rate", type=parse_positive, default=40, help="per second")
+    parser.add_argument("--jobs", type=parse_count, default=2, help="loading processes")
     arguments = parser.parse_args()
-    is_loaded, launcher = (arguments.directory / STATE_FILE).exists(), Launcher(arguments.directory)
+    directory = arguments.directory.absolute()
+    directory.mkdir(parents=True, exist_ok=True)
+    dataset = Dataset(
+        site_count=2, document_count=arguments.documents, training_pairs_per_site=5_000, round_count=2, seed=1
+    )
+    if (preparation := read_preparation(directory)) is not None:
+        dataset = preparation.dataset
+    local = LocalCluster(arguments.tenbridge, directory, ["--sites=2", "--spares-per-site=1"], ())
+    launcher = Launcher(directory / "cluster")
     try:
-        settings = {"repair_delay_s": REPAIR_DELAY_S, "first_round_document_count": 0}
-        state = launcher.start_cluster({"sites": 1, "spares_per_site": 1}, settings, TIMEOUT_S)
-        if not is_loaded:
-            load_site(state, arguments.documents)
-        admin = open_client(state, "admin")
-        name = next(node.name for node in wait_until_indexed(admin).nodes if node.shards)
-        node = next(each for each in load_cluster_state(launcher.directory).processes if each.name == name)
-        disk_rate = measure_disk_rate(launcher.directory)
-        print(
-            f"one node: {describe_size(Path(node.data_directory))}; disk: {disk_rate / 1e6:.0f} MB/s",
-            flush=True,
-        )
-        generator = QueryGenerator(get_corpus(CORPUS_SEED), [arguments.documents], seed=1)
-        texts = [query.text for query in generator.generate_queries(5_000)]
-        for step in arguments.steps:
-            timeline = MoveTimeline()
-
-            def resize_site(node_count: int, timeline: MoveTimeline = timeline) -> None:
-                resize_local_site(launcher, SITE, node_count, 6 * TIMEOUT_S, timeline.record_status)
-
-            run_step = (
-                partial(repair_node, launcher, admin, timeline)
-                if step == "repair"
-                else partial(resize_site, int(step))
+        with ClusterApi(local.start(0, {"repair_delay_s": str(REPAIR_DELAY_S)})) as api:
+            prepare_cluster(api, directory, dataset, arguments.jobs, load_bulk=True)
+            wait_until_settled(api)
+            admin, traffic = (
+                open_client(load_cluster_state(launcher.directory), "admin"),
+                Traffic(api.cluster, dataset),
             )
-            asyncio.run(measure_fault(step, state, texts, arguments.rate, run_step, SEARCH_TIMEOUT_MS))
-            print(timeline.describe_move(), flush=True)
+            size = describe_size(launcher.directory / "data" / find_serving_node(admin))
+            print(f"one node: {size}; disk: {measure_disk_rate(directory) / 1e6:.0f} MB/s", flush=True)
+            for step in arguments.steps:
+                timeline = MoveTimeline()
+                traffic.run_beside(
+                    partial(run_step, step, launcher, admin, timeline),
+                    arguments.search_rate,
+                    arguments.put_rate,
+                )
+                print(
+                    f"{step}: searches {format_outcomes(traffic.searches)}; puts {format_outcomes(traffic.puts)}"
+                )
+                if step != "steady":
+                    print(timeline.describe_move(), flush=True)
     finally:
-        launcher.stop_processes()
+        local.stop()
 
 
 if __name__ == "__main__":
+    configure_process()
     main()
