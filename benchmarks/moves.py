@@ -147,9 +147,8 @@ def main() -> None:
                     arguments.search_rate,
                     arguments.put_rate,
                 )
-                print(
-                    f"{step}: searches {format_outcomes(traffic.searches)}; puts {format_outcomes(traffic.puts)}"
-                )
+                searches, puts = format_outcomes(traffic.searches), format_outcomes(traffic.puts)
+                print(f"{step}: searches {searches}; puts {puts}")
                 if step != "steady":
                     print(timeline.describe_move(), flush=True)
     finally:

@@ -108,7 +108,15 @@ class Process:
         async def call_shard(shard, *arguments):
             return await call_any(*arguments)
 
-        return SimpleNamespace(peers=[], call_any=call_any, call_leader=call_shard, call_replicas=call_shard)
+        entry = next((site for site in self.service.context.consortium.sites if site.name == name), None)
+        return SimpleNamespace(
+            entry=entry,
+            peers=[],
+            serving_peers=[],
+            call_any=call_any,
+            call_leader=call_shard,
+            call_replicas=call_shard,
+        )
 
     async def simulate_transmission(self):
         await asyncio.sleep(self.world.random.uniform(0.001, 0.03))

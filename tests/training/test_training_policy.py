@@ -71,7 +71,7 @@ def test_training_needs_one_report_of_every_node_and_an_open_site(tmp_path):
     shards.get_replica.return_value = MagicMock(state=state, log=AsyncMock(), commit_command=commit_command)
     policy = TrainingPolicy(network, MagicMock(), shards, MagicMock())
     site, (_, import_settings) = network.get_site.return_value, network.register.call_args.args
-    site.peers = [SimpleNamespace(name="a"), SimpleNamespace(name="b")]
+    site.serving_peers = [SimpleNamespace(name="a"), SimpleNamespace(name="b")]
     site.call_leader = lambda shard, method, request, timeout_s: import_settings(None, request)
 
     def read_settings(**configured_by_reachable_node):
