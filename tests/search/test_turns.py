@@ -1,13 +1,18 @@
 """A gateway starts few searches per turn of its event loop, and ends them in time when that loop lags."""
 
 import asyncio
+from contextlib import nullcontext
 from itertools import groupby
 
 import pytest
 
-from tenbridge.errors import OverloadedError
+from tenbridge.clock import read_clock
+from tenbridge.errors import DeadlineExceededError, OverloadedError
 from tenbridge.gateway.search import scatter
+from tenbridge.gateway.search.responses import ResponseBudget
 from tenbridge.gateway.search.turns import SEARCHES_PER_TURN, TurnQueue
+from tenbridge.protocol.api import SearchRequest
+from tenbridge.protocol.audit import QueryOrigin
 from tests.search.test_engine import Gateway
 from tests.support.async_waiting import wait_until
 
@@ -31,6 +36,30 @@ async def list_start_turns(requests):
 def test_burst_starts_in_small_groups(cost, expected_count):
     starts = asyncio.run(list_start_turns([(b"user", cost)] * 10 * SEARCHES_PER_TURN))
     assert {len(list(group)) for _, group in groupby(starts)} == {expected_count}
+
+
+def test_large_request_uses_up_several_turns():
+    starts = asyncio.run(list_start_turns([(b"user", 4 * SEARCHES_PER_TURN)] * 4))
+    assert starts[3][1] - starts[2][1] == 4
+
+
+@pytest.mark.parametrize(
+    ("age_s", "is_congested", "error_type"),
+    [(10, True, None), (40, True, OverloadedError), (40, False, None), (70, False, DeadlineExceededError)],
+)
+def test_search_that_lost_half_of_its_time_to_congestion_is_not_sent(
+    indexed_shards, age_s, is_congested, error_type
+):
+    async def run_search():
+        gateway, now = Gateway(indexed_shards), read_clock()
+        if is_congested:
+            gateway.engine.turns.congestion_time = now
+        request, origin = SearchRequest("q", timeout_ms=60_000), QueryOrigin(b"", b"", None)
+        with pytest.raises(error_type) if error_type else nullcontext():
+            await gateway.engine.search(request, origin, now - age_s, ResponseBudget())
+        assert bool(gateway.list_requests("site-01")) == (error_type is None)
+
+    asyncio.run(run_search())
 
 
 def test_other_user_does_not_wait_for_a_burst():

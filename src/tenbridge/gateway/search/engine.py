@@ -42,7 +42,7 @@ from tenbridge.gateway.search.responses import (
 from tenbridge.gateway.search.scatter import Scatter, ScatterContext
 from tenbridge.gateway.search.sites import SiteRoutes
 from tenbridge.gateway.search.tracing import SlowSearchLog
-from tenbridge.gateway.search.turns import SEARCHES_PER_TURN, TurnQueue
+from tenbridge.gateway.search.turns import SEARCHES_PER_TURN, TurnQueue, create_wait_error
 from tenbridge.gateway.search.versions import VersionTracker
 from tenbridge.loop_lag import LoopLagMeter
 from tenbridge.protocol.api import SearchRequest, SearchResponse
@@ -197,6 +197,7 @@ class SearchEngine:
             query.future.add_done_callback(cancel_abandoned_batch)
 
     async def _answer_batch(self, queries: list[Query]) -> None:
+        self._refuse_delayed_queries(queries)
         if not (queries := [query for query in queries if not query.future.done()]):
             return
         try:
@@ -220,6 +221,15 @@ class SearchEngine:
                 await fetch.finished.wait()
                 timer.cancel()
         _resolve_futures(futures, outcome)
+
+    def _refuse_delayed_queries(self, queries: list[Query]) -> None:
+        """Congestion that has taken half of a query's time before the fan-out would take the rest, too."""
+        now = read_clock()
+        for query in queries:
+            elapsed_s = now - query.arrival_time
+            is_delayed = self.turns.congestion_time >= query.arrival_time and elapsed_s > query.deadline - now
+            if is_delayed and not query.rerun_count and not query.future.done():
+                query.future.set_exception(create_wait_error(elapsed_s))
 
     async def _search_batch(self, queries: list[Query]) -> Outcome | None:
         dispatch_time, scope, deadline = read_clock(), queries[0].scope, queries[0].deadline

@@ -4,12 +4,14 @@ A search needs about eight turns, and no timer fires during one. So long turns m
 """
 
 import asyncio
+import math
 from collections import Counter, deque
 
 from tenbridge.clock import read_clock
 from tenbridge.errors import OverloadedError
 
 SEARCHES_PER_TURN = 16
+LONG_TURN_S = 0.02
 _INITIAL_SEARCH_TIME_S = 0.0005
 _SMOOTHING = 0.2
 # The rest of the timeout covers the error of the estimate.
@@ -17,9 +19,13 @@ _EXPECTED_WAIT_FRACTION = 0.8
 
 
 class TurnQueue:
-    """Users take turns. A request's `cost` is its number of searches, which start together."""
+    """Users take turns. A request's `cost` is its number of searches, which start together.
+
+    `congestion_time` is the latest time at which requests waited, or a turn with a search was long.
+    """
 
     def __init__(self) -> None:
+        self.congestion_time = -math.inf
         self._queues: dict[bytes, deque[tuple[int, asyncio.Future[None]]]] = {}
         # These include the announced requests.
         self._user_costs: Counter[bytes] = Counter()
@@ -77,16 +83,18 @@ class TurnQueue:
             asyncio.get_running_loop().call_soon(self._start_turn)
 
     def _start_turn(self) -> None:
+        now = read_clock()
+        if self._queues or now - self._turn_start_time > LONG_TURN_S:
+            self.congestion_time = now
         if self._queues and self._started_cost >= SEARCHES_PER_TURN:
             # Clipping keeps one pause of the process from refusing the searches that follow it.
-            sample_s = min(
-                (read_clock() - self._turn_start_time) / self._started_cost, 3 * self._search_time_s
-            )
+            sample_s = min((now - self._turn_start_time) / SEARCHES_PER_TURN, 3 * self._search_time_s)
             self._search_time_s += _SMOOTHING * (sample_s - self._search_time_s)
         for user in self._announcements[0]:
             self._add_cost(user, -1)
         self._announcements = (self._announcements[1], [])
-        self._is_turn_scheduled, self._started_cost = False, 0
+        # A large request also uses up the following turns.
+        self._is_turn_scheduled, self._started_cost = False, max(self._started_cost - SEARCHES_PER_TURN, 0)
         while self._queues and self._started_cost < SEARCHES_PER_TURN:
             queue = self._queues.pop(user := next(iter(self._queues)))
             cost, future = queue.popleft()
