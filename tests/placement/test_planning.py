@@ -190,13 +190,11 @@ def test_replica_votes_only_with_a_building_version_that_the_others_have():
     assert site.finish_moves()["n3"] == (1, 3, 5, 7)
 
 
-@pytest.mark.parametrize("activity", ["is_training", "is_erasing"])
+@pytest.mark.parametrize("activity", [{"activity": "training"}, {"is_erasing": True}])
 def test_busy_node_does_not_restart(activity):
     site = SiteModel(0, 6)
     create_reports = site.create_reports
-    site.create_reports = lambda: {
-        name: replace(each, **{activity: True}) for name, each in create_reports().items()
-    }
+    site.create_reports = lambda: {name: replace(each, **activity) for name, each in create_reports().items()}
     site.resize(range(3))
     site.run_steps(50)
     assert site.restart_count == 0

@@ -76,3 +76,20 @@ def test_repaired_site_gets_a_new_spare_and_is_restored_from_nothing(cluster, tm
     cluster.wait_until_healthy()
     assert wait_for_placement(admin, bool)[SPARE] == (0, 1)
     check_documents(cluster, list(TEXTS))
+
+
+def test_spare_erases_the_dead_rows_of_its_copy_at_once(cluster):
+    """The source's scheduled pass may be due any moment, and the spare's only half a deadline later."""
+    admin, loader, canary = (
+        cluster.create_client(role="admin"),
+        cluster.create_client(role="loader"),
+        create_canary(),
+    )
+    loader.put_document("canary", canary)
+    # It truncates the logs, so that the spare needs a snapshot.
+    admin.erase_deleted_documents()
+    loader.delete_document("canary")
+    cluster.kill(FIRST)
+    wait_for_placement(admin, lambda shards: shards[SPARE])
+    wait_until(lambda: not any(SPARE in path.parts for path in find_files(cluster, canary)), timeout_s=60)
+    assert any(SECOND in path.parts for path in find_files(cluster, canary))

@@ -139,7 +139,7 @@ async def _run_services(
     )
     documents = DocumentService(network, shards, slots, control, loss_guard, budget, tasks)
     LoadLookupService(network, shards)
-    BackupService(network, shards, loss_guard, tasks)
+    backups = BackupService(network, shards, loss_guard, tasks)
     RestoreService(network, shards, control, documents, loss_guard, tasks)
     CaseDeletionService(network, shards, control)
     LegacyChunkService(network, shards, DocumentLookupService(network, shards))
@@ -154,7 +154,8 @@ async def _run_services(
         network, reloader.config, network.consortium, training_policy, sampler, worker, models
     )
     reloader.callbacks += [training.apply_config, training_policy.apply_config]
-    reporter = PlacementReporter(network, hosting, shards, slots, control, training, erasure, tasks)
+    activities = {"in a training round": training.is_training, "exporting a backup": backups.is_exporting}
+    reporter = PlacementReporter(network, hosting, shards, slots, control, activities, erasure, tasks)
     StatusService(network, shards, slots, backfill, embedder, erasure, monitor, stalls, reporter)
     leadership = LeadershipBalancer(shards, slots, stalls, tasks)
     VectorScrubber(shards, tasks)

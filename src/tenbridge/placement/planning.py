@@ -238,7 +238,7 @@ class _StepPlanner:
         report = self._reports.get(node.name)
         return (
             report is not None
-            and not report.is_training
+            and report.activity is None
             and not (self._awaits_erasure and node.hosted_shards)
             and self._disturbed_shards.isdisjoint(node.hosted_shards)
             and all(

@@ -73,8 +73,8 @@ def _list_blockers(
             if node.target_shards or node.is_leaving or _count_missing_targets(placement):
                 blockers.append(f"{node.name} does not answer")
             continue
-        if report.is_training and node.hosted_shards != node.target_shards:
-            blockers.append(f"{node.name} is in a training round")
+        if report.activity and node.hosted_shards != node.target_shards:
+            blockers.append(f"{node.name} is {report.activity}")
         if report.has_leftover_files:
             blockers.append(f"{node.name} has not deleted its former shards")
         if shards := [

@@ -122,13 +122,13 @@ class ReplicaReport(Struct, frozen=True):
 class PlacementReport(Struct, frozen=True):
     """`replicas` has the shards that the process has opened. It `has_leftover_files` of other shards.
 
-    It `is_erasing` while an administrator waits for an erasure's receipt.
+    A restart would abort its `activity`. It `is_erasing` while an administrator waits for a receipt.
     """
 
     revision: int
     replicas: dict[int, ReplicaReport]
     has_leftover_files: bool = False
-    is_training: bool = False
+    activity: str | None = None
     is_erasing: bool = False
 
 

@@ -73,8 +73,14 @@ class SiteClient:
         self.serving_peers = [peer for peer in peers if shards_by_peer[peer]]
         _update_order(self._site_order, random.sample(self.serving_peers, len(self.serving_peers)))
         for shard in range(entry.shard_count):
-            for orders in (self._any_order, self._leader_order):
-                _update_order(orders[shard], [peer for peer in peers if shard in shards_by_peer[peer]])
+            voters = [peer for peer in peers if shard in shards_by_peer[peer]]
+            _update_order(self._any_order[shard], voters)
+            # A learner can lead before the next placement arrives, and a former voter until it has resigned.
+            learner_names = placement.list_learners(shard) if placement else []
+            _update_order(
+                self._leader_order[shard],
+                voters + [peer for peer in peers if learner_names and peer.name in learner_names],
+            )
 
     def watch_placement(self, callback: Callable[[], None]) -> None:
         """Call `callback` after each change of `placement` or `peers`."""

@@ -45,6 +45,9 @@ class BackupService:
         network.register_callback(CLOSE_EXPORT, lambda _, export_id: self._close_export(export_id))
         tasks.run_periodically(self._close_idle_exports, EXPORT_IDLE_TIMEOUT_S / 4, "close idle exports")
 
+    def is_exporting(self) -> bool:
+        return bool(self._exports)
+
     async def _open_export(self, caller: Identity, shard: int) -> ExportHandle:
         replica, start_time = self._shards.get_replica(shard), time.time()
         await replica.log.confirm_read()

@@ -92,7 +92,8 @@ class ErasureService:
         self._request_time = -math.inf
         self._wake_event = asyncio.Event()
         # A site's nodes start their passes at different times, so that hedges find an undisturbed replica.
-        names = [peer.name for peer in network.get_site(network.identity.site).peers]
+        self._site = network.get_site(network.identity.site)
+        names = [peer.name for peer in self._site.peers]
         names = list(dict.fromkeys([*names, self._name]))
         self._state = self._load_state(
             time.time() - self._interval_s / 2 * names.index(self._name) / len(names)
@@ -131,6 +132,11 @@ class ErasureService:
         for shard, replica in self._shards.replicas.items():
             if (mark := state.marks.get(shard)) is not None and not mark.covers_database(replica):
                 state.marks[shard] = msgspec.structs.replace(mark, database="")
+            elif mark is None and self._site.placement.revision and not replica.state.applied_index:
+                # The shard moves here. Its copy's dead rows must not get a second interval.
+                state.marks[shard] = ErasureMark(
+                    replica.state.directory.current_path.name, 0, covers_ids=True
+                )
         with contextlib.suppress(OSError):
             write_atomically(self._path, msgspec.json.encode(state))
         return state

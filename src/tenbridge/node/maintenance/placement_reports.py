@@ -1,8 +1,8 @@
 """Reports how far each of a node's replicas is from serving. `placement/planning.py` acts on it."""
 
 import asyncio
+from collections.abc import Callable, Mapping
 
-from tenbridge.node.builds.training import TrainingService
 from tenbridge.node.maintenance.erasure import ErasureService
 from tenbridge.node.maintenance.hosting import ShardHosting
 from tenbridge.node.state.rollout import SiteControl
@@ -22,7 +22,7 @@ class PlacementReporter:
         shards: LocalShards,
         slots: VersionSlots,
         control: SiteControl,
-        training: TrainingService,
+        activities: Mapping[str, Callable[[], bool]],
         erasure: ErasureService,
         tasks: TaskSet,
     ) -> None:
@@ -32,7 +32,7 @@ class PlacementReporter:
         self._shards = shards
         self._slots = slots
         self._control = control
-        self._training = training
+        self._activities = activities
         self._erasure = erasure
         self._tasks = tasks
         self._archive_copy: asyncio.Task[None] | None = None
@@ -48,7 +48,7 @@ class PlacementReporter:
             self._site.placement.revision,
             {shard: self._describe_replica(replica, indexed_digests) for shard, replica in replicas.items()},
             bool(self._hosting.leftover_shards),
-            self._training.is_training(),
+            next((name for name, is_running in self._activities.items() if is_running()), None),
             self._erasure.is_requested(),
         )
 
