@@ -70,11 +70,11 @@ class Shard:
             self.terms.add_records(first_row, records)
             self.apply_s += time.thread_time() - start_time
             self.store.commit(self.store.applied_index + 1, 1)
-        start_time = time.thread_time()
+        start_time = time.process_time()
         while job := self.terms.plan_job():
             segment = job()
             self.terms.remove_files(self.terms.install_segment(segment), segment)
-        self.build_s += time.thread_time() - start_time
+        self.build_s += time.process_time() - start_time
 
     def search(self, request: SearchRequest) -> tuple[float, list[list[str]]]:
         """Return the node's CPU seconds, and the ids of `hits` and of any `identifier_hits`."""
@@ -181,6 +181,7 @@ def main() -> None:
     common_words = [word for word, _ in Counter(words).most_common(2)]
     report_searches(shard, "most common word", texts, terms=common_words[:1])
     report_searches(shard, "phrase of the two most common", texts[:10], terms=[" ".join(common_words)])
+    report_searches(shard, "rare phrase of those two", texts[:10], terms=[" ".join(common_words * 4)])
     report_searches(shard, "group by case", texts, group_by="case_id")
 
 

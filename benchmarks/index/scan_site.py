@@ -142,9 +142,10 @@ def _build_shard_terms(output_directory: Path, description: SiteDescription, sha
 
 def _run_term_jobs(terms: ShardTerms, is_loading: bool) -> float:
     """Return the CPU seconds. An older build merges alike at every rate of writes."""
-    has_rate = is_loading and "rows_per_s" in inspect.signature(terms.plan_job).parameters
+    has_rate = "rows_per_s" in inspect.signature(terms.plan_job).parameters
+    options = {"rows_per_s": LOADED_ROWS_PER_S if is_loading else 0} if has_rate else {}
     start_time = time.process_time()
-    while job := terms.plan_job(rows_per_s=LOADED_ROWS_PER_S) if has_rate else terms.plan_job():
+    while job := terms.plan_job(**options):
         segment = job()
         terms.remove_files(terms.install_segment(segment), segment)
     return time.process_time() - start_time

@@ -41,6 +41,9 @@ Term = tuple[int, ...]
 
 # A notice is worth no long scan. If this many candidates leave it undecided, the match counts as possible.
 MAX_PROBE_READ_COUNT = 1_000
+# Reading and verifying one document costs about as much as the word sequences of this many rows.
+NARROWED_ROWS_PER_READ = 1_000
+MIN_REJECTIONS_BEFORE_NARROWING, MAX_REJECTIONS_BEFORE_NARROWING = 64, 4_000
 
 _decode_metadata = msgspec.json.Decoder(dict, float_hook=str).decode
 
@@ -196,6 +199,14 @@ class RowMatcher:
             document = release_document(document, self._released_fields)
         values = _join_values(_decode_metadata(document.metadata).values())
         return contains_phrases(values, [select_single_values(term)])
+
+
+def is_narrowing_due(candidates: Snapshots, rejection_count: int, match_count: int, limit: int) -> bool:
+    """Return whether `narrow_phrases` costs less than the reads that `limit` matches are expected to need."""
+    if rejection_count < MIN_REJECTIONS_BEFORE_NARROWING:
+        return False
+    narrowing_cost = sum([rows.live_count for rows in candidates.values()]) / NARROWED_ROWS_PER_READ
+    return rejection_count * limit > min(narrowing_cost, MAX_REJECTIONS_BEFORE_NARROWING) * match_count
 
 
 def list_live_rows(snapshots: Snapshots) -> Iterator[ShardRow]:

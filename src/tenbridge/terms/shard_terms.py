@@ -50,6 +50,8 @@ MIN_FILE_BYTES = 1024 * 1024
 MAX_BUILD_MERGE_BYTES = 16 * 1024 * 1024
 MAX_MERGE_BYTES = 2 * 1024**3
 MAX_DEAD_SHARE = 0.3
+# For a caller that does not measure its rate of writes. It gives a size ratio of 4.
+ASSUMED_ROWS_PER_S = 250.0
 ROWS_PER_STORED_PART = 1_024
 ASSUMED_STORED_PART_BYTES = 512 * 1024
 _ROWS_PER_READ = 128
@@ -188,7 +190,7 @@ class ShardTerms:
     def is_build_due(self) -> bool:
         return self._view.pending_bytes >= MIN_JOB_BYTES
 
-    def plan_job(self, purged_rows: RowSnapshot | None = None, rows_per_s: float = 0.0) -> TermJob | None:
+    def plan_job(self, purged_rows: RowSnapshot | None = None, rows_per_s: float = ASSUMED_ROWS_PER_S) -> TermJob | None:
         """Return the next job of a caller that runs one at a time, or None.
 
         With `purged_rows`, the jobs drop the rows that are dead in it. `rows_per_s` is the rate of writes.

@@ -2,7 +2,7 @@
 
 #include "queries.h"
 
-enum { CODE_COUNT = 128 };
+enum { CODE_COUNT = 128, MAX_SEARCHED_BYTES = 384 };
 
 typedef struct {
     uint8_t code, extension;
@@ -55,7 +55,27 @@ static inline bool has_extension(const Sequence *sequence, const uint8_t *word) 
     return word + 1 < sequence->end && word[1] >= CODE_COUNT;
 }
 
+typedef uint8_t Bytes __attribute__((vector_size(16), aligned(1)));
+_Static_assert(sizeof(Bytes) + 2 <= SEQUENCE_SLACK, "vectors are loaded beyond a sequence");
+
+static inline bool has_set_byte(Bytes bytes) {
+    uint64_t halves[2];
+    memcpy(halves, &bytes, sizeof halves);
+    return halves[0] | halves[1];
+}
+
+/* A long sequence builds a set once, because its words may need this many times. */
 static bool is_extension_stored(Sequence *sequence, Fingerprint fingerprint) {
+    if (sequence->end - sequence->start <= MAX_SEARCHED_BYTES) {
+        const Bytes lanes = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16};
+        Bytes matches = {0};
+        for (const uint8_t *next = sequence->start; next < sequence->end; next += sizeof(Bytes)) {
+            uint8_t remaining_size = sequence->end - next < UINT8_MAX ? sequence->end - next : UINT8_MAX;
+            matches |= (Bytes)((*(const Bytes *)next == fingerprint.code) & (*(const Bytes *)(next + 1) == fingerprint.extension) &
+                               (lanes < remaining_size));
+        }
+        return has_set_byte(matches);
+    }
     if (!sequence->has_stored_set) {
         memset(sequence->stored_set, 0, sizeof sequence->stored_set);
         for (const uint8_t *word = sequence->start; word < sequence->end; word++)
@@ -83,9 +103,6 @@ static inline bool may_continue_reading(Sequence *sequence, const uint8_t *word,
     return true;
 }
 
-typedef uint8_t Bytes __attribute__((vector_size(16), aligned(1)));
-_Static_assert(sizeof(Bytes) + 2 <= SEQUENCE_SLACK, "has_adjacent_codes reads beyond a sequence");
-
 /* Has no branch per word, and rejects most rows. The bytes after the sequence can only make it accept one. */
 static inline bool has_adjacent_codes(const Sequence *sequence, Fingerprint first, Fingerprint second) {
     Bytes matches = {0};
@@ -94,9 +111,7 @@ static inline bool has_adjacent_codes(const Sequence *sequence, Fingerprint firs
         matches |= (Bytes)((current == first.code) &
                            ((following == second.code) | ((following == first.extension) & (third == second.code))));
     }
-    uint64_t halves[2];
-    memcpy(halves, &matches, sizeof halves);
-    return halves[0] | halves[1];
+    return has_set_byte(matches);
 }
 
 /* [value, stop) are the steps after the word `first`. */
