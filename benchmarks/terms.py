@@ -115,9 +115,10 @@ def report_searches(shard: Shard, name: str, texts: Sequence[str], **options: An
     results = [shard.search(SearchRequest(text, **options)) for text in texts]
     expected = [shard.search(SearchRequest(text, exact=True, **options))[1][0] for text in texts]
     found_count = sum(len(set(ids[0]) & set(best)) for (_, ids), best in zip(results, expected, strict=True))
+    recall = found_count / sum(map(len, expected)) if any(expected) else 1.0
     median_ms = 1000 * statistics.median(seconds for seconds, _ in results)
     print(
-        f"{name:32} {median_ms:8.3f} ms   recall@10 {found_count / max(sum(map(len, expected)), 1):.3f}",
+        f"{name:32} {median_ms:8.3f} ms   recall@10 {recall:.3f}",
         flush=True,
     )
 
@@ -181,7 +182,7 @@ def main() -> None:
     common_words = [word for word, _ in Counter(words).most_common(2)]
     report_searches(shard, "most common word", texts, terms=common_words[:1])
     report_searches(shard, "phrase of the two most common", texts[:10], terms=[" ".join(common_words)])
-    report_searches(shard, "rare phrase of those two", texts[:10], terms=[" ".join(common_words * 4)])
+    report_searches(shard, "absent phrase of those two", texts[:10], terms=[" ".join(common_words * 4)])
     report_searches(shard, "group by case", texts, group_by="case_id")
 
 

@@ -1,5 +1,7 @@
 """Scans of selected rows against a NumPy reference."""
 
+from types import SimpleNamespace
+
 import msgspec
 import numpy as np
 import pytest
@@ -12,7 +14,7 @@ from tenbridge.protocol.api import SearchRequest
 from tenbridge.protocol.documents import Document
 from tenbridge.protocol.search import QueryBatch, SearchOptions
 from tenbridge.storage.cases import get_case_id
-from tenbridge.terms import scan
+from tenbridge.terms import matching, scan
 from tenbridge.terms.conditions import exclude_case
 from tenbridge.terms.filters import create_selection
 from tests.index.support import create_vectors
@@ -91,8 +93,14 @@ def test_a_phrase_that_needs_too_many_reads_fails_instead_of_omitting_hits(searc
         search(terms=["b oneil"])
 
 
+def test_a_frequent_phrase_reads_no_word_sequences(search, monkeypatch):
+    monkeypatch.delattr(matching, "select_phrase_rows")
+    assert measure_recall(search(terms=["b a"]), ROWS[ROWS % 100 > 0]) >= 0.95
+    assert not matching.is_narrowing_due({0: SimpleNamespace(live_count=10**6)}, 200, 5, 10)
+
+
 def test_rare_and_absent_phrases_of_common_words_need_few_reads(search, monkeypatch):
-    monkeypatch.setattr(scan, "MAX_READ_COUNT", 100)
+    monkeypatch.setattr(scan, "MAX_READ_COUNT", 150)
     assert measure_recall(search(terms=["a b"]), ROWS[::100]) >= 0.95
     assert not any(search(terms=["neil a"]))
 

@@ -23,7 +23,7 @@ from tenbridge.storage.document_store import DocumentReader
 from tenbridge.storage.rows import RowSnapshot
 from tenbridge.terms.conditions import exclude_case, find_field_kinds
 from tenbridge.terms.hybrid import plan_lexical_search
-from tenbridge.terms.matching import RowMatcher, ShardRow, Snapshots, Steps, list_live_rows
+from tenbridge.terms.matching import RowMatcher, ShardRow, Snapshots, Steps, is_narrowing_due, list_live_rows
 from tenbridge.terms.release import NO_ROWS
 from tenbridge.terms.shard_terms import TermView
 
@@ -34,8 +34,6 @@ MAX_READ_COUNT = 20_000
 MAX_EXACT_READ_COUNT = 2_000_000
 # After this many reads of one case, the term index excludes its other rows. So MAX_K cases fit in the limit.
 MAX_READS_PER_CASE = 16
-# Narrowing reads the word sequences of all candidates, so a frequent phrase is found sooner without it.
-MAX_REJECTIONS_BEFORE_NARROWING = 32
 _MIN_DEPTH, _MAX_DEPTH = 32, 8_192
 _ALL_ROWS = Selection()
 
@@ -173,7 +171,8 @@ class ShardScan:
         selection, (limit,) = matcher.selection, query.limits
         accepted: dict[object, ShardRow] = {}
         group_read_counts: Counter[object] = Counter()
-        unread, depth, read_count, rejection_count = dict(snapshots), max(2 * limit, _MIN_DEPTH), 0, 0
+        unread, depth, read_count = dict(snapshots), max(2 * limit, _MIN_DEPTH), 0
+        rejection_count, is_narrowed = 0, False
         while len(accepted) < limit and (
             ranking := list_hit_rows((yield from self._search_index(unread, query, (depth,))))
         ):
@@ -192,8 +191,10 @@ class ShardScan:
                                 yield
                         else:
                             unread |= _exclude_record(unread, shard_row, document)
-                elif (rejection_count := rejection_count + 1) == MAX_REJECTIONS_BEFORE_NARROWING:
-                    unread |= _clear_rows(unread) | dict((yield from matcher.narrow_phrases(unread)))
+                elif not is_narrowed:
+                    rejection_count += 1
+                    if is_narrowed := is_narrowing_due(unread, rejection_count, len(accepted), limit):
+                        unread |= _clear_rows(unread) | dict((yield from matcher.narrow_phrases(unread)))
                 yield
             else:
                 unread = _toggle_rows(unread, _filter_live_rows(unread, ranking), -1)

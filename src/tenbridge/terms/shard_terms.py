@@ -190,7 +190,9 @@ class ShardTerms:
     def is_build_due(self) -> bool:
         return self._view.pending_bytes >= MIN_JOB_BYTES
 
-    def plan_job(self, purged_rows: RowSnapshot | None = None, rows_per_s: float = ASSUMED_ROWS_PER_S) -> TermJob | None:
+    def plan_job(
+        self, purged_rows: RowSnapshot | None = None, rows_per_s: float = ASSUMED_ROWS_PER_S
+    ) -> TermJob | None:
         """Return the next job of a caller that runs one at a time, or None.
 
         With `purged_rows`, the jobs drop the rows that are dead in it. `rows_per_s` is the rate of writes.
