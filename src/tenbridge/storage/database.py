@@ -3,7 +3,6 @@
 import logging
 import os
 import shutil
-import threading
 import time
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
@@ -31,8 +30,6 @@ ItemT = TypeVar("ItemT")
 
 WRITE_BUFFER_BYTES = 32 * 1024 * 1024
 SCAN_SLICE_S = 0.0003
-
-_verification_lock = threading.Lock()
 
 _CORRUPTION_MARKER = "CORRUPT"
 _QUARANTINE_REGEX = r"corrupt-\d+"
@@ -130,16 +127,6 @@ def pace_iteration(items: Iterable[ItemT]) -> Iterator[ItemT]:
         if time.monotonic() >= pause_time:
             time.sleep(SCAN_SLICE_S)
             pause_time = time.monotonic() + SCAN_SLICE_S
-
-
-def verify_database(database: Rdict) -> None:
-    """Read every block, which checks its checksum. Blocks, and verifies one database at a time."""
-    with _verification_lock:
-        iterator = database.iter()
-        iterator.seek_to_first()
-        for _ in pace_iteration(iter(iterator.valid, False)):
-            iterator.next()
-        iterator.status()
 
 
 def scan_prefix(database: Rdict, prefix: bytes, start: bytes = b"") -> Iterator[tuple[bytes, bytes]]:

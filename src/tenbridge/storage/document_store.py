@@ -32,12 +32,12 @@ from tenbridge.storage.database import (
     read_floor_entry,
     scan_prefix,
     translate_errors,
-    verify_database,
 )
 from tenbridge.storage.export import DatabaseExport
 from tenbridge.storage.hash_filter import HashFilter
 from tenbridge.storage.read_snapshots import ReadSnapshots, RevocableSnapshot
 from tenbridge.storage.row_table import RowTable
+from tenbridge.storage.verification import verify_database
 
 T = TypeVar("T")
 
@@ -583,9 +583,8 @@ class DocumentStore:
         """
         with translate_errors(self._directory):
             copy_database(self._database, directory)
-            copy = open_database(directory, read_only=True)
-            verify_database(copy)
-            return _read_position(copy)
+            verify_database(directory)
+            return _read_position(open_database(directory, read_only=True))
 
     def _read_pair_keys(self, key_count: int) -> None:
         for pair_filter in self._pair_filters.values():
