@@ -56,5 +56,5 @@ class DatabaseRepair:
 
 def restart_process() -> NoReturn:
     """Start the same command under the same pid, so that no supervisor is needed."""
-    logger.warning("restarting to change the shards, or to replace a corrupt database or outdated indexes")
+    logger.warning("restarting to replace a corrupt database or outdated indexes, or to change the shards")
     os.execv(sys.executable, [sys.executable, *sys.orig_argv[1:]])
