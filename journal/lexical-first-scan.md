@@ -16,14 +16,14 @@ ms on a busy Zen 5 virtual machine. Runs differ by up to 1.5 times, so compare w
    mask of its possible terms, so the last step leaves the exact score and `matched_terms`.
 3. With frequent terms, a chunk first sums 8-bit levels for all rows. A bitmap adds 64 rows per instruction.
 4. Two estimates may spend half of the misses that `recall_target` allows. The first vector search has 1/32 of the effort, and
-   is completed if hits depend on it. The last candidates stay unscored if an exponential tail, fitted to the inner products
+   is completed if hits depend on it, or could with a slightly higher inner product. The last candidates stay unscored if an exponential tail, fitted to the inner products
    just scored, predicts few hits among them. That tail must also explain the dense bound, which guards against a topic with
    better vectors and fewer terms than the sample.
 
 ## Gains
 
 The first version had steps 1 and 2, and CRC32C. At 3M it was 3.8 (synthetic), 3.6 (text) and 3.5 (notes) times cheaper than c6df0b5.
-Each row below changes one thing in the final kernel. All have one term segment per shard, and omit frequent terms from the score.
+Each row below changes one thing in the final kernel. All have one term segment per shard, and [omit frequent terms](omitted-terms.md).
 
 | Mean ms of the mix | Synthetic 3M | Text 10M | Its long queries | Notes 10M |
 |---|---|---|---|---|
@@ -51,6 +51,19 @@ Each row below changes one thing in the final kernel. All have one term segment 
 Recall was 0.9995, 0.9996 and 0.9974 for the mix, and 0.996 for long text queries. The lowest of any kind of search was 0.974 at weight 8 and
 0.970 at weight 1, for queries that only the vector search can answer. Without the guard in step 4, long text queries read 21% fewer
 vectors and missed four times as many hits.
+
+At first, the partial search was completed only if one of its own hits was in the result. That is blind to a single missed row: at weight 1 and
+k=1, recall on text was 0.964. With the tail it is 0.992, which costs up to 5% at weight 8. The tables do not include that change.
+
+On seed 3, which was not tuned on, in three runs alternated with c6df0b5:
+
+| Mean / p99 / slowest ms of the mix | c6df0b5 | New | Ratio | Ratio for long queries | Recall |
+|---|---|---|---|---|---|
+| Synthetic 3M | 2.5 / 8.7 / 147 | 0.38 / 1.0 / 4.6 | 6.6, 6.8, 6.8 | 2.5, 2.8, 2.8 | 0.9994 |
+| Text 10M | 17.8 / 48 / 64 | 1.74 / 7.7 / 15 | 10.2, 10.3, 10.2 | 6.6, 6.7, 6.6 | 0.9995 |
+| Notes 10M | 61 / 592 / 814 | 2.09 / 11 / 35 | 28, 30, 29 | 9.4, 10.2, 9.5 | 0.9988 |
+
+Queries without a present term gain only 1.3 to 1.9 times, because they are a vector search.
 
 ## The slowest queries
 

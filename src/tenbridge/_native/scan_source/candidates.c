@@ -48,12 +48,12 @@ size_t count_candidates(const CandidateQueue *queue, float dense_score) {
 /* Scoring */
 
 /* Removes the candidates that cannot enter the ranking, and returns the pending terms of the others. */
-static uint16_t prune_group(const CandidateQueue *queue, Group *group) {
+static uint16_t prune_group(const QueryTerms *terms, const Ranking *ranking, Group *group) {
     size_t count = 0;
     uint16_t pending_terms = 0;
     for (size_t i = 0; i < group->count; i++) {
         const Candidate *candidate = &group->candidates[i];
-        if (candidate->value >> SCORE_SHIFT < find_min_score(queue->terms, queue->ranking, group->dense_scores[i])) continue;
+        if (candidate->value >> SCORE_SHIFT < find_min_score(terms, ranking, group->dense_scores[i])) continue;
         pending_terms |= candidate->pending_terms;
         group->candidates[count] = *candidate, group->dense_scores[count++] = group->dense_scores[i];
     }
@@ -62,9 +62,8 @@ static uint16_t prune_group(const CandidateQueue *queue, Group *group) {
 }
 
 /* Adds the pending terms to candidates that have their inner products, offers them and empties the group. */
-static void complete_group(const CandidateQueue *queue, Group *group) {
-    const QueryTerms *terms = queue->terms;
-    uint16_t pending_terms = prune_group(queue, group);
+static void complete_group(const QueryTerms *terms, Ranking *ranking, Group *group) {
+    uint16_t pending_terms = prune_group(terms, ranking, group);
     for (size_t rank = 0; pending_terms && rank < terms->present_count; rank++) {
         size_t term = terms->order[rank], lookup_count = 0;
         if (!(pending_terms >> term & 1)) continue;
@@ -74,14 +73,14 @@ static void complete_group(const CandidateQueue *queue, Group *group) {
             lookup_count += each->pending_terms >> term & 1;
         }
         look_up_rows(lookups, lookup_count);
-        pending_terms = prune_group(queue, group);
+        pending_terms = prune_group(terms, ranking, group);
     }
     for (size_t i = 0; i < group->count; i++) {
         const Candidate *candidate = &group->candidates[i];
         const TermPart *part = &terms->parts[candidate->part];
         float score = group->dense_scores[i] + (candidate->value >> SCORE_SHIFT) * terms->score_step;
-        offer_hit(queue->ranking, (Hit){score, part->scored.footer.start + candidate->row, part->shard,
-                                        group->dense_scores[i], candidate->value});
+        offer_hit(ranking, (Hit){score, part->scored.footer.start + candidate->row, part->shard,
+                                 group->dense_scores[i], candidate->value});
     }
     group->count = 0;
 }
@@ -102,7 +101,7 @@ static void score_group(CandidateQueue *queue, Group *group, const RowBatch *bat
     }
     for (size_t i = 0; i < group->count; i++) add_sample(queue, group->dense_scores[i]);
     queue->scored_count += group->count;
-    complete_group(queue, group);
+    complete_group(queue->terms, queue->ranking, group);
 }
 
 /* One group's vectors arrive from memory while the previous group is scored. */
@@ -133,8 +132,7 @@ void score_candidates(CandidateQueue *queue, float dense_score, size_t max_count
 }
 
 /* The heap's leaves hold the best hits, so they come first. */
-void score_dense_hits(CandidateQueue *queue, const Ranking *dense) {
-    const QueryTerms *terms = queue->terms;
+void score_dense_hits(const QueryTerms *terms, const Ranking *dense, Ranking *ranking) {
     Group group;
     group.count = 0;
     for (size_t i = dense->count; i--;) {
@@ -144,9 +142,9 @@ void score_dense_hits(CandidateQueue *queue, const Ranking *dense) {
         for (size_t term = 0; term < terms->term_count; term++) value += get_lists(terms, part)[term].max_value;
         group.candidates[group.count] = (Candidate){value, hit->row - terms->parts[part].scored.footer.start, part, 0, value};
         group.dense_scores[group.count++] = hit->score;
-        if (group.count == GROUP_SIZE) complete_group(queue, &group);
+        if (group.count == GROUP_SIZE) complete_group(terms, ranking, &group);
     }
-    complete_group(queue, &group);
+    complete_group(terms, ranking, &group);
 }
 
 /* Estimate of the remaining hits */

@@ -36,5 +36,5 @@ void score_candidates(CandidateQueue *queue, float dense_score, size_t max_count
  * hold at most `miss_share` of the hits. */
 size_t count_needed_candidates(const CandidateQueue *queue, float dense_bound, float miss_share);
 
-/* Offers the hits of a vector search to the ranking. */
-void score_dense_hits(CandidateQueue *queue, const Ranking *dense);
+/* Offers the hits of a vector search to `ranking`, with their hybrid scores. */
+void score_dense_hits(const QueryTerms *terms, const Ranking *dense, Ranking *ranking);

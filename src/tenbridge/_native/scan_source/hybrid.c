@@ -36,6 +36,8 @@ enum {
 /* Rounding to float16 lengthens a unit vector by at most 2^-11. */
 static const float MAX_VECTOR_NORM = 1.001f;
 static const float ESTIMATE_EFFORT = 1.0f / 32;
+/* The rows that it misses include outliers, so their tail is this many times wider than that of its hits. */
+static const float TAIL_SPREADS = 3;
 /* Few hits come from far beyond the k-th inner product, so the effort falls with a power of the limit. */
 static const float MAX_EFFORT_EXPONENT = 0.4f, EFFORT_EXPONENT_PER_MISS_SHARE = 16;
 
@@ -69,6 +71,7 @@ typedef struct {
     float dense_bound;      /* No row but the hits of the vector search has a higher inner product. */
     bool is_bound_estimate; /* The vector search was partial, so some rows do. */
     size_t dense_limit;     /* Of the last complete vector search, or 0. */
+    Hit estimate_hits[ESTIMATE_LIMIT]; /* With their hybrid scores. */
     size_t min_dense_limit;
     float dense_spread;     /* The mean of its hits above the last. */
     uint32_t skipped_score; /* Rows with a lower lexical score may have been skipped. */
@@ -136,6 +139,26 @@ static DensePlan plan_dense_search(const Search *search, bool is_required) {
     return (DensePlan){limit, effort_share, cost + index->exact_seconds + limit * hit_cost, false};
 }
 
+/* Like `score_dense_hits`, but also keeps the hits that do not enter the ranking. */
+static void score_estimate_hits(Search *search, const Ranking *dense) {
+    Ranking all = create_ranking(dense->query, search->estimate_hits, (uint64_t[ESTIMATE_LIMIT]){0}, ESTIMATE_LIMIT);
+    score_dense_hits(search->terms, dense, &all);
+    for (size_t i = 0; i < all.count; i++) offer_hit(search->ranking, all.hits[i]);
+}
+
+/* A partial vector search misses about as many rows above the bound as it finds. So it has lost as many hits as only
+ * it has found, or as an exponential tail of inner products predicts for the lexical scores of its hits. */
+static float estimate_lost_hits(const Search *search) {
+    float required_score = search->ranking->threshold - search->dense_bound, found_count = 0, tail_count = 0;
+    for (const Hit *hit = search->estimate_hits; hit < search->estimate_hits + ESTIMATE_LIMIT; hit++) {
+        float shortfall = required_score - (hit->score - hit->dense_score);
+        if (shortfall <= 0) continue;
+        found_count += hit->score >= search->ranking->threshold;
+        tail_count += expf(-shortfall / (TAIL_SPREADS * search->dense_spread + 1e-6f));
+    }
+    return select_maximum(found_count, tail_count * ESTIMATE_RANK / ESTIMATE_LIMIT);
+}
+
 /* Lowers `dense_bound`, to -INFINITY if every live row has been scored. */
 static void run_dense_search(Search *search, DensePlan plan) {
     if (!check_progress(search, plan.cost)) return;
@@ -149,7 +172,8 @@ static void run_dense_search(Search *search, DensePlan plan) {
     dense.effort_share = plan.effort_share;
     search_vectors(search->index->vectors, &dense, 1);
     if (dense.invalid_shard) ranking->invalid_shard = dense.invalid_shard, ranking->invalid_row = dense.invalid_row;
-    score_dense_hits(search->queue, &dense);
+    if (plan.is_estimate) score_estimate_hits(search, &dense);
+    else score_dense_hits(search->terms, &dense, ranking);
     search->dense_spread = 0;
     for (size_t i = 0; i < dense.count; i++) search->dense_spread += (hits[i].score - hits[0].score) / dense.count;
     search->dense_bound = dense.threshold, search->avoidable_cost = 0;
@@ -190,11 +214,7 @@ static bool requires_dense_search(const Search *search) {
     if (!min_score && !search->dense_limit) return true;
     /* An estimate can have been lower than the bound that replaced it. */
     if (!search->is_bound_estimate) return min_score < search->skipped_score && search->dense_limit < MAX_LIMIT;
-    /* A partial search has missed about as many rows as it has found, so few hits may depend on it. */
-    size_t count = 0;
-    for (const Hit *hit = ranking->hits; hit < ranking->hits + ranking->count; hit++)
-        count += hit->score - hit->dense_score < min_score * search->terms->score_step;
-    return count > search->index->miss_share * ranking->limit / 2;
+    return estimate_lost_hits(search) > search->index->miss_share * ranking->limit / 2;
 }
 
 /* Reading of postings */
