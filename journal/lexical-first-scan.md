@@ -53,7 +53,7 @@ Recall was 0.9995, 0.9996 and 0.9974 for the mix, and 0.996 for long text querie
 vectors and missed four times as many hits.
 
 At first, the partial search was completed only if one of its own hits was in the result. That is blind to a single missed row: at weight 1 and
-k=1, recall on text was 0.964. With the tail it is 0.992, which costs up to 5% at weight 8. The tables do not include that change.
+k=1, recall on text was 0.964. With the tail it is 0.989, which costs up to 5% at weight 8. The tables do not include that change.
 
 On seed 3, which was not tuned on, in three runs alternated with c6df0b5:
 
