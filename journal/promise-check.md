@@ -602,6 +602,13 @@ The 19 searches are one burst at one gateway, during a partition. All have the r
 15 ms before that timeout, so it was delayed by 75 ms. The machine's load is the likely cause, but that is not proven. The run was not repeated, and nothing was
 changed. A short run of seed 1 had failed the same check earlier, at a load average near 60, with 27 of 55.
 
+Two more runs, on 2d181a6, shared the machine with each other. Neither was repeated.
+
+| Options of `tests.faults run` | Faults | Cutovers | Result |
+|---|---|---|---|
+| `--seed 27 --duration 480 --min-cutovers 5 --sites 5 --nodes-per-site 3 --shards 2 --writers 2 --min-coverage 0.8` | 92 | 36 | **Failed `deadlines`:** 82 of 446. Of those, 79 were three bursts with `timeout_ms=300`, up to about 60 ms late. |
+| `--seed 19 --duration 300 --min-cutovers 5 --sites 16 --nodes-per-site 3 --shards 2 --documents 1000 --writers 1 --searchers 1 --large-k --full-recall` | 46 | 23 | Passed; 3 of 538 were late. |
+
 ## Not covered
 
 Drifting or frozen clocks on real processes (only steps were injected), network traffic for P9, and corpora beyond
