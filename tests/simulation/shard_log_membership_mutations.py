@@ -56,7 +56,6 @@ def trust_own_configuration(monkeypatch):
 
 def allow_one_voter(monkeypatch):
     monkeypatch.setattr(membership, "MIN_VOTER_COUNT", 1)
-    monkeypatch.setattr(core, "MIN_VOTER_COUNT", 1)
 
 
 def change_without_barrier(monkeypatch):
@@ -66,7 +65,7 @@ def change_without_barrier(monkeypatch):
         if self.leadership is None:
             continue_reconfiguration(self, now)
         elif (configuration := self._reconfiguration.plan_change(now)) is not None:
-            self.leadership.append_configuration(encode_configuration(configuration), now)
+            self.leadership.append_entry(encode_configuration(configuration), now)
         elif self._reconfiguration.must_resign(now):
             continue_reconfiguration(self, now)
 

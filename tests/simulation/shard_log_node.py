@@ -168,6 +168,7 @@ class SimulatedNode:
         self._timer_deadline = NEVER
         self._is_applying = self._is_reading = False
         self._proposals = {}
+        self._applied_barriers = set()
         self._reads = []
         self._snapshot_times = {}
         self.deliver_event(self._handle_timer, NEVER)
@@ -277,7 +278,9 @@ class SimulatedNode:
             index = core.log.applied_index = len(self.applied_entries)
             self.history.check_agreement(self.name, index, entry)
             leadership, is_barrier = self._proposals.pop(index, (None, False))
-            if leadership is not None and leadership is core.leadership and not is_barrier:
+            if is_barrier and leadership is core.leadership:
+                self._applied_barriers.add(index)
+            elif leadership is not None and leadership is core.leadership:
                 self.cluster.record_acknowledgement(index, False, log.get_configuration(log.commit_index))
         if log.applied_index == log.last_index:
             self.history.check_configuration(self.name, log.configuration, self.get_applied_configuration())
@@ -293,7 +296,8 @@ class SimulatedNode:
             else:
                 self._apply_entries(now)
         for index in core.take_completed_barriers(now):
-            self.cluster.record_acknowledgement(index, True, log.get_configuration(log.commit_index))
+            if index in self._applied_barriers:
+                self.cluster.record_acknowledgement(index, True, log.get_configuration(log.commit_index))
         if outbox := core.take_messages(now):
             self.cluster.send_messages(self.name, outbox)
         while self._reads and self._reads[0][0] <= core.lease.satisfied_id:

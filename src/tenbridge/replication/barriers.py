@@ -1,7 +1,6 @@
 """Barriers: entries that are acknowledged only when no replica can serve a read without them."""
 
 from collections import deque
-from collections.abc import Iterable
 
 from tenbridge.replication.leader import Leadership
 from tenbridge.replication.leases import ReadLease
@@ -26,11 +25,10 @@ class BarrierQueue:
         self._unapplied.append(index)
         self.newest_index = index
 
-    def discard_unapplied(self) -> Iterable[int]:
-        """Remove and return the barriers that the next leader may replace. The others complete by timeout."""
-        indexes, self._unapplied = self._unapplied, deque()
+    def discard_unapplied(self) -> None:
+        """Forget the barriers that the next leader may replace. Applied ones complete by timeout."""
+        self._unapplied.clear()
         self.newest_index = self._applied[-1][0] if self._applied else 0
-        return indexes
 
     def take_completed(self, applied_index: int, leadership: Leadership | None, now: float) -> list[int]:
         """Return the indexes of the barriers that may be acknowledged, and set `deadline` for the next."""

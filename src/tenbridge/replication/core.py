@@ -9,23 +9,20 @@ a write until `complete_write`.
 from collections.abc import Sequence
 from random import Random
 
-from tenbridge.errors import InvalidRequestError, LimitExceededError, NotLeaderError, OverloadedError
+from tenbridge.errors import LimitExceededError, NotLeaderError, OverloadedError
 from tenbridge.protocol.configuration import (
-    MIN_VOTER_COUNT,
     Configuration,
     ReplicaState,
-    create_configuration,
-    encode_configuration,
 )
 from tenbridge.protocol.generations import get_first_term, get_generation
 from tenbridge.replication.barriers import BarrierQueue
 from tenbridge.replication.disk_lag import DiskLagMonitor
-from tenbridge.replication.election import Campaign, Election, starts_generation
+from tenbridge.replication.election import Election, starts_generation
 from tenbridge.replication.follower import LeaderSession
 from tenbridge.replication.leader import Leadership
 from tenbridge.replication.leases import ReadLease
 from tenbridge.replication.log import LogWrite, ReplicaLog, StoredLog
-from tenbridge.replication.membership import Reconfiguration
+from tenbridge.replication.membership import Reconfiguration, create_first_payload
 from tenbridge.replication.messages import (
     Append,
     AppendAck,
@@ -88,8 +85,6 @@ class ReplicaCore:
         self._election = Election(group, name, timing, random)
         self.leadership: Leadership | None = None
         self._reconfiguration: Reconfiguration | None = None
-        # The pending barriers that precede configuration changes, which no caller awaits.
-        self._own_barriers: set[int] = set()
         self._transfer: LeadershipTransfer | None = None
         self._session: LeaderSession | None = None
         self.leader: str | None = None
@@ -142,15 +137,7 @@ class ReplicaCore:
         """Return whether this target is committed. Until then, the request ends with the leadership."""
         if self._reconfiguration is None:
             raise self.create_not_leader_error()
-        log, voters = self.log, self.log.configuration.voters
-        target = log.configuration.assign_target(members, observers).target
-        if target != log.configuration.target and min(len(target[0]), len(voters)) < MIN_VOTER_COUNT:
-            raise InvalidRequestError(
-                f"shard {self.group} cannot change from voters={list(voters)} to members={list(members)}; "
-                f"both need at least {MIN_VOTER_COUNT} nodes"
-            )
-        self._reconfiguration.members, self._reconfiguration.observers = target
-        return target == log.configuration.target == log.get_configuration(log.commit_index).target
+        return self._reconfiguration.request_target(members, observers)
 
     def propose(self, payload: bytes, is_barrier: bool) -> int:
         """Append an entry and return its index. It is lost if the leadership ends before it is applied."""
@@ -354,31 +341,12 @@ class ReplicaCore:
             is_committed = self.recovery.exchange_index < log.configuration_index <= log.commit_index
             if is_committed and self.name in log.configuration.staging:
                 self.recovery.request_round(log.commit_index, now)
-        elif not reconfiguration.barrier_index and self._transfer is None:
-            if reconfiguration.plan_change(now) is not None:
-                log.append(Entry(self.term, b""))
-                self.barriers.add(log.last_index)
-                self._own_barriers.add(log.last_index)
-                reconfiguration.barrier_index = log.last_index
-            elif reconfiguration.must_resign(now):
-                self.transfer_leadership(reconfiguration.members, now)
-
-    def _complete_own_barrier(self, index: int, now: float) -> None:
-        self._own_barriers.remove(index)
-        reconfiguration = self._reconfiguration
-        if self.leadership and reconfiguration and index == reconfiguration.barrier_index:
-            reconfiguration.barrier_index = 0
-            if self._transfer is None and (configuration := reconfiguration.plan_change(now)) is not None:
-                self.leadership.append_configuration(encode_configuration(configuration), now)
-                self._continue_reconfiguration(now)
-
-    def _create_first_payload(self, campaign: Campaign) -> bytes:
-        """All replicas vote in a new generation, because the longest surviving log may be a learner's."""
-        previous, voters = self.log.configuration, tuple(campaign.list_replicas())
-        if not campaign.starts_generation or voters == previous.voters == previous.replicas:
-            return self.first_payload
-        configuration = create_configuration(voters).assign_target(*previous.target)
-        return encode_configuration(configuration, self.first_payload)
+        elif (
+            self._transfer is None
+            and not reconfiguration.start_change(now)
+            and reconfiguration.must_resign(now)
+        ):
+            self.transfer_leadership(reconfiguration.members, now)
 
     # Recovery
 
@@ -470,7 +438,7 @@ class ReplicaCore:
     def _become_follower(self, now: float) -> None:
         if self.leadership is not None:
             self.leadership = self._transfer = self._reconfiguration = None
-            self._own_barriers.difference_update(self.barriers.discard_unapplied())
+            self.barriers.discard_unapplied()
             self._election.postpone_campaign(now)
         self._election.campaign = None
         self.leader = None
@@ -526,9 +494,11 @@ class ReplicaCore:
             self._limits,
             now,
             self.lease.probe_arrival_times,
-            self._create_first_payload(campaign),
+            create_first_payload(campaign, self.log.configuration, self.first_payload),
         )
-        self._reconfiguration = Reconfiguration(self.name, self.leadership, self.log, self._timing)
+        self._reconfiguration = Reconfiguration(
+            self.name, self.leadership, self.log, self.barriers, self._timing
+        )
         self.leader = self.name
         self._election.deadline = NEVER
 
@@ -601,12 +571,14 @@ class ReplicaCore:
         return self.log.applied_index if self.leadership is None else self.leadership.visible_index
 
     def take_completed_barriers(self, now: float) -> Sequence[int]:
+        """The result includes the barriers before configuration changes, which no caller has proposed."""
         if not self.barriers.newest_index:
             return ()
         indexes = self.barriers.take_completed(self.log.applied_index, self.leadership, now)
-        for index in sorted(self._own_barriers.intersection(indexes)):
-            indexes.remove(index)
-            self._complete_own_barrier(index, now)
+        if self._reconfiguration and self._reconfiguration.finish_change(
+            indexes, self._transfer is None, now
+        ):
+            self._continue_reconfiguration(now)
         return indexes
 
     def take_messages(self, now: float) -> Outbox:

@@ -68,13 +68,13 @@ class Leadership:
         self.followers: dict[str, FollowerProgress] = {}
         # Above the epoch of every removed follower, whose replies may still arrive after it is added again.
         self._first_epoch = 0
-        self.append_configuration(first_payload, now)
+        self.append_entry(first_payload, now)
         self.visible_index = log.applied_index
         # Whether any follower has needed a snapshot in this term.
         self.has_requested_snapshot = False
         self.apply_deadline = NEVER
 
-    def append_configuration(self, payload: bytes, now: float) -> None:
+    def append_entry(self, payload: bytes, now: float) -> None:
         """Append an entry that may set a configuration."""
         index = self._log.last_index
         self._log.append(Entry(self._term, payload))

@@ -1,9 +1,27 @@
 """Decides a leader's next configuration: one step toward voters that are the live members."""
 
-from tenbridge.protocol.configuration import MIN_VOTER_COUNT, Configuration
+from collections.abc import Sequence
+
+from tenbridge.errors import InvalidRequestError
+from tenbridge.protocol.configuration import (
+    MIN_VOTER_COUNT,
+    Configuration,
+    create_configuration,
+    encode_configuration,
+)
+from tenbridge.replication.barriers import BarrierQueue
+from tenbridge.replication.election import Campaign
 from tenbridge.replication.leader import Leadership
 from tenbridge.replication.log import ReplicaLog
 from tenbridge.replication.settings import Timing
+
+
+def create_first_payload(campaign: Campaign, previous: Configuration, payload: bytes) -> bytes:
+    """All replicas vote in a new generation, because the longest surviving log may be a learner's."""
+    voters = tuple(campaign.list_replicas())
+    if not campaign.starts_generation or voters == previous.voters == previous.replicas:
+        return payload
+    return encode_configuration(create_configuration(voters).assign_target(*previous.target), payload)
 
 
 class Reconfiguration:
@@ -13,13 +31,46 @@ class Reconfiguration:
     configuration and an entry of this term are then committed, and no lease predates them.
     """
 
-    def __init__(self, name: str, leadership: Leadership, log: ReplicaLog, timing: Timing) -> None:
+    def __init__(
+        self, name: str, leadership: Leadership, log: ReplicaLog, barriers: BarrierQueue, timing: Timing
+    ) -> None:
         self._name = name
         self._leadership = leadership
         self._log = log
+        self._barriers = barriers
         self._timing = timing
         self.members, self.observers = log.configuration.target
         self.barrier_index = 0
+
+    def request_target(self, members: Sequence[str], observers: Sequence[str]) -> bool:
+        """Return whether that target is committed."""
+        log, voters = self._log, self._log.configuration.voters
+        target = log.configuration.assign_target(members, observers).target
+        if target != log.configuration.target and min(len(target[0]), len(voters)) < MIN_VOTER_COUNT:
+            raise InvalidRequestError(
+                f"cannot change from voters={list(voters)} to members={list(members)}; "
+                f"both need at least {MIN_VOTER_COUNT} nodes"
+            )
+        self.members, self.observers = target
+        return target == log.configuration.target == log.get_configuration(log.commit_index).target
+
+    def start_change(self, now: float) -> bool:
+        """Append a barrier if a change is due. Return whether one is pending."""
+        if not self.barrier_index and self.plan_change(now) is not None:
+            self._leadership.append_entry(b"", now)
+            self.barrier_index = self._log.last_index
+            self._barriers.add(self.barrier_index)
+        return bool(self.barrier_index)
+
+    def finish_change(self, completed_indexes: Sequence[int], may_append: bool, now: float) -> bool:
+        """If the barrier is complete, append the change that is due by now. Return whether there was one."""
+        if self.barrier_index not in completed_indexes:
+            return False
+        self.barrier_index = 0
+        if not may_append or (configuration := self.plan_change(now)) is None:
+            return False
+        self._leadership.append_entry(encode_configuration(configuration), now)
+        return True
 
     def plan_change(self, now: float) -> Configuration | None:
         configuration = self._log.configuration

@@ -343,8 +343,9 @@ class Replica:
         core = self.core
         self._fail_orphaned_proposals()
         for index in core.take_completed_barriers(now):
-            result, future = self._applied_barriers.pop(index)
-            _resolve_future(future, result)
+            if index in self._applied_barriers:
+                result, future = self._applied_barriers.pop(index)
+                _resolve_future(future, result)
         if self._lapsed_expiry < self.lease.granted_expiry <= now:
             self._lapsed_expiry = self.lease.granted_expiry
             self.lease_lapse_count += 1
