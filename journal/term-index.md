@@ -25,9 +25,8 @@ query looks up only its longest run. Looking up partial runs too would let `4417
 that shares eight digits. Splitting tokens between letters and digits was rejected on paper: a UUID would get
 about a hundred keys.
 
-**No positions.** Phrases are verified against the stored text, best score first. That is slow for a rare phrase of
-common words, and has a stated limit. A byte of the next word's hash in each posting would fix it, at about 75
-bytes per document.
+**No positions.** Phrases are verified against the stored text, best score first. [Word sequences](phrase-search.md) now exclude
+most candidates beforehand, and [term-segments.md](term-segments.md) describes today's format.
 
 **Deleting a case logs rows, not ids or the case.** Replicas' term indexes are not in step, so the state machine
 cannot consult them; and an id could be overwritten into another case between the lookup and the entry.
