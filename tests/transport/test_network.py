@@ -19,6 +19,7 @@ from tenbridge.errors import (
     UnreachableError,
 )
 from tenbridge.protocol.method import Caller, Method
+from tenbridge.protocol.placement import PlacedNode, SitePlacement
 from tenbridge.protocol.versions import READ_MODEL
 from tenbridge.security.certificates import (
     CertificateAuthority,
@@ -301,3 +302,38 @@ def test_peer_resolves_its_host_outside_the_queue_of_the_event_loop(run_scenario
 
     run_scenario(scenario)
     assert set(hosts) == {"127.0.0.1"}
+
+
+def test_call_in_progress_follows_a_learned_placement(run_scenario):
+    async def scenario(testbed):
+        method = Method("read_name", bytes, bytes, Caller.FOREIGN_NODE)
+        await testbed.start_server(
+            "a-new", lambda *_: asyncio.sleep(0, b"a-new"), method, testbed.addresses["a-2"]
+        )
+        network, changed_sites = testbed.create_network("b-0"), []
+        network.on_routes_change = changed_sites.append
+        call = asyncio.create_task(network.get_site("a").call_leader(0, method, b"", 30))
+        await asyncio.sleep(0)
+        network.adopt_placement(
+            "a", SitePlacement(1, 1, (PlacedNode("a-new", testbed.addresses["a-2"], (0,)),))
+        )
+        assert (await call, changed_sites) == (b"a-new", ["a"])
+
+        # The site has lost all its disks, and has the nodes of the file again.
+        network.adopt_placement("a", SitePlacement(0, 1, ()))
+        assert [peer.name for peer in network.get_site("a").peers] == list(NODE_NAMES["a"])
+        assert not any(peer.is_closed for peer in network.get_site("a").peers)
+
+    run_scenario(scenario)
+
+
+def test_placement_of_another_site_takes_over_no_known_name(run_scenario):
+    async def scenario(testbed):
+        network = testbed.create_network("a-0")
+        own_peer = network.get_peer("a-1")
+        nodes = tuple(PlacedNode(name, testbed.addresses["b-0"], (0,)) for name in ("a-1", "b-0"))
+        network.adopt_placement("b", SitePlacement(1, 1, nodes))
+        assert (network.get_peer("a-1"), own_peer.address) == (own_peer, testbed.addresses["a-1"])
+        assert [peer.name for peer in network.get_site("b").peers] == ["b-0"]
+
+    run_scenario(scenario)

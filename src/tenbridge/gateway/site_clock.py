@@ -30,8 +30,9 @@ class SiteClock:
                 wall_time = await peer.call(READ_WALL_TIME, Empty(), MEASUREMENT_TIMEOUT_S)
                 self._offsets[peer.name] = wall_time - read_clock()
 
-        names = {node.name for node in self._site.entry.nodes if 0 in node.shards}
-        await asyncio.gather(*(measure_offset(peer) for peer in self._site.peers if peer.name in names))
+        peers = self._site.list_replica_peers(0)
+        self._offsets = {peer.name: self._offsets[peer.name] for peer in peers if peer.name in self._offsets}
+        await asyncio.gather(*map(measure_offset, peers))
 
     def read_earliest_time(self) -> float:
         return statistics.median_low(self._read_clocks())
