@@ -22,7 +22,7 @@ A part costs about 3.5 µs per search, however small it is. A block's checksum t
 multiplication: feeding one CRC into the next would let two bit errors 32 bits apart cancel. CPUs without the instruction keep the earlier checksum, which is faster
 than a table. Neither is stored.
 
-These did not pay, on text at 10M (two runs each):
+A quantile of each long list's impacts gained the kernel under 5%, and was removed. These did not pay either, on text at 10M (two runs each):
 
 | Variant | Time |
 |---|---|

@@ -48,7 +48,7 @@ typedef struct __attribute__((packed, aligned(4))) {
 typedef struct {
     uint64_t hash;
     uint32_t offset, count, bitmap_index;
-    uint8_t max_code, high_code, unused[2];
+    uint8_t max_code, unused[3];
 } ListSummary;
 
 /* One term's postings in one segment. `bitmap` is NULL unless the list is dense, and then `postings` is NULL. */
@@ -58,11 +58,10 @@ typedef struct {
     const uint32_t *ranks; /* The number of postings before each RANK_INTERVAL rows, and then `count` */
     const uint8_t *codes;
     uint32_t count;
-    uint8_t max_code;  /* No posting has a higher frequency or a lower length. */
-    uint8_t high_code; /* At TYPICAL_LENGTH, at most 1 / HIGH_CODE_DIVISOR of the postings have a higher saturation. */
+    uint8_t max_code; /* No posting has a higher frequency or a lower length. */
 } TermList;
 
-enum { TYPICAL_LENGTH = 64, HIGH_CODE_DIVISOR = 32, HIGHEST_CODE = FREQUENCY_LEVEL_COUNT - 1 };
+enum { HIGHEST_CODE = FREQUENCY_LEVEL_COUNT - 1 };
 
 /* The term adds `weight` times its saturation to a document's score. */
 typedef struct __attribute__((packed, aligned(4))) {
@@ -129,7 +128,7 @@ static inline bool find_long_list(const ScoredPostings *scored, uint64_t hash, T
     if (slot->offset + (is_dense ? (count + 3) / 4 : count) > scored->footer.posting_count ||
         (is_dense && slot->bitmap_index >= scored->footer.bitmap_count))
         return false;
-    *list = (TermList){scored->postings + slot->offset, NULL, NULL, NULL, count, slot->max_code, slot->high_code};
+    *list = (TermList){scored->postings + slot->offset, NULL, NULL, NULL, count, slot->max_code};
     if (!is_dense) return true;
     const uint8_t *bitmap = scored->bitmaps + slot->bitmap_index * measure_ranked_bitmap(row_count);
     list->bitmap = (const uint64_t *)bitmap, list->ranks = (const uint32_t *)(bitmap + measure_bitmap(row_count));
@@ -141,7 +140,7 @@ static inline bool find_long_list(const ScoredPostings *scored, uint64_t hash, T
 static inline TermList open_short_list(const ScoredPostings *scored, const TermEntry *entry) {
     uint32_t start = entry->offset, stop = entry[1].offset;
     if (start > stop || stop > scored->footer.posting_count) start = stop = 0;
-    return (TermList){scored->postings + start, NULL, NULL, NULL, stop - start, HIGHEST_CODE, HIGHEST_CODE};
+    return (TermList){scored->postings + start, NULL, NULL, NULL, stop - start, HIGHEST_CODE};
 }
 
 /* Sets BM25's factor for the term frequency, which is in (0, 1), for each impact code. */

@@ -6,37 +6,18 @@ typedef struct {
     Output *output;
     uint64_t start_offset;
     ScoredFooter footer;
-    uint8_t ranked_codes[IMPACT_CODE_COUNT]; /* By descending saturation */
-    bool has_ranks;
     Buffer entries, summaries, bitmaps;
 } ScoredWriter;
 
-static void rank_codes(ScoredWriter *writer) {
-    float saturations[IMPACT_CODE_COUNT];
-    uint8_t *codes = writer->ranked_codes;
-    compute_saturations(TYPICAL_LENGTH, saturations);
-    for (size_t code = 0; code < IMPACT_CODE_COUNT; code++) {
-        size_t rank = code;
-        for (; rank && saturations[codes[rank - 1]] < saturations[code]; rank--) codes[rank] = codes[rank - 1];
-        codes[rank] = code;
-    }
-    writer->has_ranks = true;
-}
-
-static void summarize_codes(ScoredWriter *writer, const uint32_t *postings, ListSummary *summary) {
-    if (!writer->has_ranks) rank_codes(writer);
-    uint32_t counts[IMPACT_CODE_COUNT] = {0};
-    for (size_t i = 0; i < summary->count; i++) counts[postings[i] % IMPACT_CODE_COUNT]++;
+/* Joins the highest frequency of `postings` with their lowest length. */
+static uint8_t compute_max_code(const uint32_t *postings, size_t count) {
     uint8_t max_frequency = 0, min_code = UINT8_MAX;
-    for (size_t code = IMPACT_CODE_COUNT; code--;) {
-        uint8_t frequency = counts[code] ? code % FREQUENCY_LEVEL_COUNT : 0;
+    for (size_t i = 0; i < count; i++) {
+        uint8_t code = postings[i], frequency = code % FREQUENCY_LEVEL_COUNT;
         max_frequency = frequency > max_frequency ? frequency : max_frequency;
-        min_code = counts[code] ? code : min_code;
+        min_code = code < min_code ? code : min_code;
     }
-    summary->max_code = min_code - min_code % FREQUENCY_LEVEL_COUNT + max_frequency;
-    const uint8_t *code = writer->ranked_codes;
-    for (size_t count = counts[*code]; count <= summary->count / HIGH_CODE_DIVISOR;) count += counts[*++code];
-    summary->high_code = *code;
+    return min_code - min_code % FREQUENCY_LEVEL_COUNT + max_frequency;
 }
 
 /* Overwrites `postings` with their impact codes. */
@@ -67,8 +48,7 @@ static void write_list(ScoredWriter *writer, uint64_t hash, uint32_t *postings, 
     uint32_t offset = get_list_offset(writer);
     append_bytes(&writer->entries, &(TermEntry){hash, offset}, sizeof(TermEntry));
     if (count >= MIN_LONG_LIST_COUNT) {
-        ListSummary summary = {.hash = hash, offset, count, writer->footer.bitmap_count};
-        summarize_codes(writer, postings, &summary);
+        ListSummary summary = {.hash = hash, offset, count, writer->footer.bitmap_count, compute_max_code(postings, count)};
         append_bytes(&writer->summaries, &summary, sizeof summary);
     }
     if (is_dense_list(count, writer->footer.stop - writer->footer.start)) write_dense_list(writer, postings, count);
