@@ -42,7 +42,7 @@ from tenbridge.gateway.search.responses import (
 from tenbridge.gateway.search.scatter import Scatter, ScatterContext
 from tenbridge.gateway.search.sites import SiteRoutes
 from tenbridge.gateway.search.tracing import SlowSearchLog
-from tenbridge.gateway.search.turns import SEARCHES_PER_TURN, TurnQueue, create_wait_error
+from tenbridge.gateway.search.turns import LONG_TURN_S, SEARCHES_PER_TURN, TurnQueue, create_wait_error
 from tenbridge.gateway.search.versions import VersionTracker
 from tenbridge.loop_lag import LoopLagMeter
 from tenbridge.protocol.api import SearchRequest, SearchResponse
@@ -274,6 +274,9 @@ class SearchEngine:
         )
         send_time = read_clock()
         scatter = Scatter(self._contexts[cost_class], record, request, scope.sites, required_count, deadline)
+        if self.turns.congestion_time >= queries[0].arrival_time:
+            # The searches of a burst end together, so the lag returns at their deadline.
+            scatter.timer_lag_s = LONG_TURN_S
         result = scatter.send_requests()
 
         def start_prefetch() -> None:
