@@ -30,7 +30,8 @@ from tenbridge.security.tls import TrustStore
 from tenbridge.security.tls_session import TlsSession
 from tenbridge.storage.models import ModelStore
 from tenbridge.storage.record_file import RECORD_FILE
-from tenbridge.transport.frames import ERROR, HEADER, REPLY, REQUEST, WIRE_VERSIONS, FrameParser, encode_error
+from tenbridge.transport import frames
+from tenbridge.transport.frames import ERROR, HEADER, REPLY, REQUEST, FrameParser, encode_error
 
 GATEWAY = "site-00-gateway-0"
 # By zone, in a ring of seven.
@@ -185,7 +186,8 @@ async def _serve_sites(directory: Path, site_indexes: range, barrier: Barrier) -
     for index, node in itertools.product(site_indexes, range(3)):
         config = load_config(get_config_file(directory, f"site-{index:02}-node-{node}"), NodeConfig)
         context = trust_store.create_context(config, server_side=True)
-        context.set_alpn_protocols(list(WIRE_VERSIONS))
+        # Commit c6df0b5 has a single protocol name.
+        context.set_alpn_protocols(list(getattr(frames, "WIRE_VERSIONS", None) or [frames.WIRE_PROTOCOL]))
         round_trip_s = ROUND_TRIPS_S[index % len(ROUND_TRIPS_S)] if index else 0.0
         arguments = (context, config.site, round_trip_s, replies)
         await asyncio.get_running_loop().create_server(
