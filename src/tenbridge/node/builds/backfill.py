@@ -248,7 +248,7 @@ class Backfill:
         live_rows = replica.rows.find_live_rows(start, stop)
         rows, vectors = self._embedder.require_index(request.sha256).read_vectors(request.shard, live_rows)
         reply = VectorReply(rows.tobytes(), vectors.tobytes())
-        # An incoming node has no searches that would limit its own budget.
-        if caller.name not in replica.members:
+        # An incoming node, or one that lacks the active version, has no searches that would limit its budget.
+        if caller.name not in replica.members or self._shards.is_active(request.sha256):
             await self._embedder.pace_rows(len(rows), vectors.nbytes)
         return reply

@@ -167,8 +167,9 @@ class SegmentSharing:
         is_building = request.sha256 in self._building_digests and not self.is_build_stalled(request.sha256)
         path = get_segment_path(self._directory / request.sha256, 0)
         content, total_bytes = await asyncio.to_thread(_read_file_range, path, request.offset)
-        # An incoming node has no searches that would limit its own budget.
-        if content and not any(caller.name in replica.members for replica in self._shards.replicas.values()):
+        # An incoming node, or one that lacks the active version, has no searches that would limit its budget.
+        is_incoming = not any(caller.name in replica.members for replica in self._shards.replicas.values())
+        if content and (is_incoming or self._shards.is_active(request.sha256)):
             await self._pacer.pace_step(len(content), len(content) / total_bytes)
         return SegmentChunk(content, is_building, total_bytes)
 

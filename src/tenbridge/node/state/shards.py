@@ -312,6 +312,9 @@ class LocalShards:
         """Return a number that two replicas of `shard` share only if their rows are the same documents."""
         return max(self.get_replica(shard).log.generation * GENERATION_DURATION_MS, self.generation.number)
 
+    def is_active(self, sha256: str) -> bool:
+        return self.record is not None and self.record.active.sha256 == sha256
+
     def get_index(self, sha256: str) -> VersionIndex | None:
         return self.indexes.get(sha256)
 
