@@ -39,6 +39,8 @@ PEER_TIMEOUT_S = 4.0
 # How long an owner may lag behind this node in opening the index or applying the rows.
 OWNER_LAG_TIMEOUT_S = 3.0
 FAILED_PEER_SKIP_S = 10.0
+# Peers rarely have an owner's block of a new version. Asking for each would double the backfill's calls.
+EMPTY_PEER_SKIP_S = 0.5
 # An owner has stalled if for this long it has finished no row or block, and its worker has not computed.
 STALL_TIMEOUT_S = 10.0
 # Search structures and row checksums, besides the float16 vector.
@@ -60,6 +62,8 @@ class Backfill:
         self._build: tuple[str, asyncio.Task[None]] | None = None
         self._owned_blocks: dict[tuple[int, str, int], asyncio.Task[None]] = {}
         self._skip_until: dict[str, float] = {}
+        # By peer, shard and digest.
+        self._next_copy_times: dict[tuple[str, int, str], float] = {}
         self._progress_time = read_clock()
         self._seen_row_count = 0
         network.register(GET_VECTORS, self._serve_vectors)
@@ -95,6 +99,7 @@ class Backfill:
             task.cancel()
         if model is None:
             self._build = self.problem = None
+            self._next_copy_times.clear()
         else:
             self._build = (model.sha256, self._tasks.spawn(self._fill_index(model), "backfill"))
 
@@ -202,15 +207,17 @@ class Backfill:
 
     async def _store_reply(self, request: VectorRequest, reply: VectorReply) -> None:
         rows = np.frombuffer(reply.rows, np.int64)
+        if not len(rows):
+            return
+        vectors = np.frombuffer(reply.vectors, np.float16).reshape(len(rows), -1)
         # Only missing rows: the peer may still hold vectors of rows that were deleted here.
-        is_missing = np.isin(rows, self._find_missing_rows(request), kind="table")
-        if is_missing.any():
+        if (missing_rows := self._find_missing_rows(request)).tobytes() != reply.rows:
+            is_missing = np.isin(rows, missing_rows, kind="table")
+            rows, vectors = rows[is_missing], vectors[is_missing]
+        if len(rows):
             self._embedder.check_disk_space()
-            vectors = np.frombuffer(reply.vectors, np.float16).reshape(len(rows), -1)
-            self._embedder.require_index(request.sha256).write_vectors(
-                request.shard, rows[is_missing], vectors[is_missing]
-            )
-            await self._embedder.pace_rows(int(is_missing.sum()), vectors.nbytes)
+            self._embedder.require_index(request.sha256).write_vectors(request.shard, rows, vectors)
+            await self._embedder.pace_rows(len(rows), len(reply.vectors))
 
     def _start_owned_block(self, request: VectorRequest) -> asyncio.Task[None]:
         key = (request.shard, request.sha256, request.block)
@@ -223,8 +230,14 @@ class Backfill:
         replica = self._shards.get_replica(request.shard)
         copy_request = replace(request, embed=False)
         for name in replica.members:
-            if name != self._network.identity.name and len(self._find_missing_rows(request)):
+            key = (name, request.shard, request.sha256)
+            if name == self._network.identity.name or read_clock() < self._next_copy_times.get(key, 0):
+                continue
+            if missing_count := len(self._find_missing_rows(request)):
                 await self._copy_block(name, copy_request)
+                is_empty = len(self._find_missing_rows(request)) == missing_count
+                if is_empty and not self._shards.is_active(request.sha256):
+                    self._next_copy_times[key] = read_clock() + EMPTY_PEER_SKIP_S
         if len(rows := self._find_missing_rows(request)):
             self._embedder.check_disk_space()
             await self._embedder.embed_rows(replica, request.sha256, rows)
@@ -235,7 +248,7 @@ class Backfill:
         if request.generation != self._shards.get_generation(request.shard):
             raise VersionNotReadyError(f"this node's rows are not those of generation={request.generation}")
         start, stop = compute_block_range(request.block)
-        if request.embed and not replica.log.get_status().caught_up:
+        if request.embed and not replica.log.is_caught_up:
             raise VersionNotReadyError(f"this replica of shard={request.shard} is catching up")
         if request.embed and len(self._find_missing_rows(request)):
             task = self._start_owned_block(request)
@@ -243,10 +256,11 @@ class Backfill:
                 await asyncio.wait_for(asyncio.shield(task), PENDING_REPLY_S)
             if not task.done():
                 return VectorReply(is_pending=True, is_stalled=self.is_stalled)
-        # The receiver computes new checksums, so a damaged vector must not leave.
-        self._shards.discard_corrupt_vectors(request.sha256, request.shard, start, stop)
         live_rows = replica.rows.find_live_rows(start, stop)
+        # The receiver computes new checksums, so this omits a damaged vector.
         rows, vectors = self._embedder.require_index(request.sha256).read_vectors(request.shard, live_rows)
+        if len(rows) < len(live_rows):
+            self._shards.discard_corrupt_vectors(request.sha256, request.shard, start, stop)
         reply = VectorReply(rows.tobytes(), vectors.tobytes())
         # An incoming node, or one that lacks the active version, has no searches that would limit its budget.
         if caller.name not in replica.members or self._shards.is_active(request.sha256):

@@ -3,7 +3,6 @@
 import asyncio
 import math
 import shutil
-from functools import lru_cache
 from pathlib import Path
 
 import numpy as np
@@ -34,7 +33,6 @@ JOBS_IN_FLIGHT = EMBED_JOB_THREAD_COUNT + 2
 RESERVED_DISK_BYTES = 256 * 1024 * 1024
 
 
-@lru_cache(maxsize=2)
 def _read_backbone_id(model_path: Path) -> str | None:
     return map_model_file(model_path).configuration.get("backbone_id")
 
@@ -63,6 +61,7 @@ class RowEmbedder:
         self._job_semaphore = asyncio.Semaphore(JOBS_IN_FLIGHT)
         self._next_start_time = 0.0
         self._running_call_count = 0
+        self._backbone_ids: dict[Path, str | None] = {}
         self._pacer = budget.create_pacer(settings.rollout_timeout_s)
 
     @property
@@ -100,7 +99,9 @@ class RowEmbedder:
     async def _run_jobs(
         self, replica: ShardReplica, sha256: str, model_path: Path, rows: NDArray[np.int64]
     ) -> None:
-        backbone_id = await asyncio.to_thread(_read_backbone_id, model_path)
+        if model_path not in self._backbone_ids:
+            self._backbone_ids[model_path] = await asyncio.to_thread(_read_backbone_id, model_path)
+        backbone_id = self._backbone_ids[model_path]
         while len(rows):
             async with self._job_semaphore:
                 row_count = await self._wait_for_rate_limit(min(len(rows), MAX_JOB_ROWS))
