@@ -46,3 +46,15 @@ def test_first_missing_row_skips_present_and_dead_rows(tmp_path):
     starts = (0, 3, 4, 40_002, 50_000)
     missing_rows = [column.find_first_missing_row(table.create_snapshot(), start) for start in starts]
     assert missing_rows == [3, 3, 40_001, 49_999, None]
+
+
+def test_only_the_building_index_is_kept_in_memory(tmp_path):
+    indexes = {"active": MagicMock(), "building": MagicMock()}
+    shards = MagicMock(replicas={0: MagicMock()}, get_index=indexes.get)
+    shards.record.building.sha256 = "building"
+    slots = versions.VersionSlots(shards, AsyncMock(), MagicMock(), tmp_path, Settings())
+    asyncio.run(slots._touch_building_index())
+    shards.record.building = None
+    asyncio.run(slots._touch_building_index())
+    indexes["building"].touch_vectors.assert_called_once_with({0: shards.replicas[0].rows})
+    indexes["active"].touch_vectors.assert_not_called()

@@ -281,6 +281,11 @@ class VersionIndex:
             self._columns[item.shard].touch_rows(item.start, item.stop)
         return segment
 
+    def touch_vectors(self, snapshots: Mapping[int, RowSnapshot]) -> None:
+        """Mark the vectors' pages as used, and read those that were evicted. Blocks, and is thread-safe."""
+        for shard, snapshot in snapshots.items():
+            self._columns[shard].touch_rows(0, snapshot.row_count)
+
     def install_job(self, job: IndexJob, segment: Segment | None = None) -> None:
         """Start searching `segment`, the result of `load_job_output`. Without it, this call blocks."""
         segment = segment or self.load_job_output(job)

@@ -6,6 +6,7 @@ import shutil
 from collections.abc import Mapping
 from pathlib import Path
 
+from tenbridge.clock import read_clock
 from tenbridge.config import Settings
 from tenbridge.encoder.base import Encoder
 from tenbridge.encoder.loading import load_encoder
@@ -23,6 +24,10 @@ from tenbridge.storage.rows import RowSnapshot
 SLOT_COUNT = 2
 # A power loss costs the vectors of this time, unless the log still has them (journal/vector-durability.md).
 SYNC_INTERVAL_S = 2.0
+# Shorter than the idle time after which a kernel or hypervisor reclaims pages. A pass reads one byte of each.
+TOUCH_INTERVAL_S = 10.0
+# Where the index does not fit in memory, a pass reads the disk. It then takes at most this share of the time.
+MAX_TOUCH_TIME_SHARE = 0.1
 
 
 def _sync_index_files(directory: Path) -> None:
@@ -77,6 +82,7 @@ class VersionSlots:
                 function, FALLBACK_INTERVAL_S, name, self._shards.create_change_event(), retry_s
             )
         tasks.run_periodically(self._sync_written_indexes, SYNC_INTERVAL_S, "sync indexes")
+        tasks.run_periodically(self._touch_building_index, TOUCH_INTERVAL_S, "keep the new index in memory")
 
     def get_encoder(self, sha256: str) -> Encoder:
         if sha256 not in self.encoders:
@@ -101,6 +107,15 @@ class VersionSlots:
             except OSError:
                 self._mark_index(sha256, has_unsynced_writes=True)
                 raise
+
+    async def _touch_building_index(self) -> None:
+        """No search reads it until the cutover, and then all do (journal/cutover-interference.md)."""
+        record, start_time = self._shards.record, read_clock()
+        if record and record.building and (index := self._shards.get_index(record.building.sha256)):
+            snapshots = {shard: replica.rows for shard, replica in self._shards.replicas.items()}
+            await asyncio.to_thread(index.touch_vectors, snapshots)
+            del index
+            await asyncio.sleep((read_clock() - start_time) / MAX_TOUCH_TIME_SHARE)
 
     def _mark_index(self, sha256: str, *, has_unsynced_writes: bool) -> None:
         """No coroutine holds an index during a sync, which would keep a retired one mapped."""
