@@ -2,10 +2,12 @@
 
 import asyncio
 import math
+import os
 import shutil
 from collections import deque
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext
 from functools import partial
 from pathlib import Path
 
@@ -20,6 +22,8 @@ from tenbridge.terms.shard_terms import ShardTerms, TermJob
 
 # The jobs run in C without the GIL, so threads spare the copy to the worker (journal/term-index.md).
 THREAD_COUNT = 3
+# After a snapshot, peers serve the shard. Even niced builds would delay a gateway on this machine.
+CORES_PER_REFILL_THREAD = 4
 # Each job has a fixed cost, so fewer pending rows than this wait for more.
 MIN_URGENT_ROWS = 4_096
 # So does a node's backlog below this, which delays no put.
@@ -52,6 +56,7 @@ class _ShardJobs:
         self.wake_event = asyncio.Event()
         self.running_jobs: list[TermJob] = []
         self.is_build_forced = False
+        self._snapshot_row_count = 0
         self._write_rate = WriteRate()
 
     def plan_build(self, purged_rows: RowSnapshot | None = None) -> TermJob | None:
@@ -62,6 +67,15 @@ class _ShardJobs:
         terms, running_job = self.replica.terms, self._get_running_job()
         job = terms.plan_merge(self._measure_rows_per_s(), running_job, max_bytes)
         return job or (terms.plan_compaction(running_job, None, max_bytes) if may_compact else None)
+
+    def start_refill(self) -> None:
+        self._snapshot_row_count = self.replica.rows.row_count
+        self.wake_event.set()
+
+    def is_refilling(self) -> bool:
+        """Return whether the next build indexes rows that a snapshot has brought."""
+        pending_parts = self.replica.terms.get_view().pending_parts
+        return bool(pending_parts) and pending_parts[0].start < self._snapshot_row_count
 
     def _get_running_job(self) -> TermJob | None:
         return next(iter(self.running_jobs), None)
@@ -81,6 +95,9 @@ class TermMaintenance:
         self._build_executor = ThreadPoolExecutor(THREAD_COUNT, "terms")
         self._merge_executor = ThreadPoolExecutor(1, "term-merges")
         self._merge_lock = asyncio.Lock()
+        self._refill_semaphore = asyncio.Semaphore(
+            max(len(os.sched_getaffinity(0)) // CORES_PER_REFILL_THREAD, 1)
+        )
         self._next_compaction_time = 0.0
 
     async def start(self, tasks: TaskSet) -> None:
@@ -115,7 +132,7 @@ class TermMaintenance:
 
         self._shards.attach_terms(replica.shard, terms)
         replica.state.on_records = add_records
-        replica.state.on_snapshot = wake_event.set
+        replica.state.on_snapshot = jobs.start_refill
         build_rows = partial(self._build_rows, jobs)
         tasks.run_periodically(build_rows, COMPACTION_INTERVAL_S, "maintain a term index", wake_event)
 
@@ -143,7 +160,8 @@ class TermMaintenance:
 
     async def _run_build(self, jobs: _ShardJobs, purged_rows: RowSnapshot | None = None) -> bool:
         """Return whether there was a job, as the other `_run` methods do."""
-        async with jobs.build_lock:
+        is_limited = purged_rows is None and jobs.is_refilling()
+        async with self._refill_semaphore if is_limited else nullcontext(), jobs.build_lock:
             return await _run_job(jobs, partial(jobs.plan_build, purged_rows), self._build_executor)
 
     async def _run_merge(self, jobs: _ShardJobs, may_compact: bool) -> bool:
