@@ -85,7 +85,10 @@ class Scenarios:
             return "the new version is not active" if driver.migration.activation_s is None else None
 
         def migrate() -> None:
+            start = self.site.read_cpu_seconds()
             wait_until(find_blocker, TIMEOUT_S)
+            loop_s = (self.site.read_cpu_seconds() - start)["loop"]
+            print(f"migration: the nodes' event loops used {loop_s:.1f} s, with searches and puts")
             time.sleep(_CUTOVER_WINDOW_S / 2)
 
         self.traffic.run_beside(migrate, self.search_rate, self.put_rate)
