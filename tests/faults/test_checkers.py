@@ -350,6 +350,7 @@ def test_every_checker_has_a_violation_test():
         "policy",
         "erasure",
         "ranking",
+        "moves",
     }
     assert {checker_name for checker_name, _, _ in VIOLATIONS} | checkers_with_own_module == set(CHECKERS)
 
