@@ -25,5 +25,37 @@ because a long query spreads it thin. Relative to the highest IDF, a word goes o
 The ratio was chosen on these same queries. In a large consortium the highest IDF is 11.3, against 8.1 in Banking77, so the rule there omits words of over 32% of the documents
 beside a rare one. That corresponds to a ratio of 1/7 on Banking77, which would cost between 0.002 and 0.005.
 
+## A rare word that matches nothing
+
+A second test used other queries, and added a typo, an absent name or an absent account number to each. Such a word has the highest IDF, so "I" and "my" were omitted although
+the ordinary words alone decide the ranking. On 2,000 training queries of Banking77, one typo cost 0.0063 (standard error 0.0009), above the limit.
+
+Changes of nDCG@10 on 1,500 training queries with other edits. The figure in brackets gives rare terms the IDF of a large consortium, 11.3.
+The last column is the share of case notes' short queries, and of their account queries, that still omit a term.
+
+| Highest IDF, and ratio | Unchanged | One typo | Two edits | Name | Account | Case notes |
+|---|---|---|---|---|---|---|
+| Of all terms, 1/10 | -0.0014 | -0.0036 (-0.0031) | -0.0052 (-0.0040) | -0.0035 (-0.0028) | -0.0037 (-0.0043) | 41%, 62% |
+| Of all terms, 1/16 | 0.0000 | -0.0007 (-0.0032) | -0.0024 (-0.0043) | +0.0002 (-0.0028) | -0.0006 (-0.0043) | 33%, 62% |
+| Of the published stems, 1/10 | -0.0002 | -0.0004 (-0.0002) | -0.0015 (-0.0009) | +0.0004 (0.0000) | -0.0002 (-0.0002) | 27%, 0% |
+| The second highest above three stems | -0.0004 | -0.0009 (-0.0005) | -0.0046 (-0.0033) | -0.0002 (+0.0005) | -0.0007 (-0.0006) | 38%, 62% |
+| **Of the published stems above three stems** | -0.0002 | -0.0004 (-0.0005) | -0.0018 (-0.0013) | +0.0005 (0.0000) | -0.0001 (-0.0001) | 40%, 62% |
+
+A lower ratio does not help a large consortium. **Chosen: rare stems count only in a query of up to three stems,** such as "payments on account 44171234".
+The built rule against the first, on queries that did not choose it (`--suffix` reproduces an absent word), as the worst of both IDFs:
+
+| Change of nDCG@10: first rule, built rule | Unchanged | One typo | Two edits | Name | Account |
+|---|---|---|---|---|---|
+| Banking77, 3,079 test queries | -0.0021, -0.0004 | -0.0046, -0.0001 | -0.0038, -0.0005 | -0.0054, -0.0009 | -0.0037, -0.0006 |
+| SciFact, 537 training queries | -0.0021, 0 | -0.0014, 0 | -0.0030, 0 | -0.0027, 0 | -0.0038, 0 |
+| SQuAD, 1,500 training queries | 0, 0 | 0, 0 | 0, 0 | 0, 0 | 0, 0 |
+
+The gain stays. At 1M documents with untrained vectors, in one alternated run, the mean (p99) CPU ms without omission, with the first rule and with the built one were
+0.82 (4.6), 0.60 (3.2) and 0.59 (3.3) on case notes, and 0.58 (3.6), 0.33 (2.8) and 0.33 (3.0) on synthetic documents. nDCG@10 fell by at most 0.0001.
+Not measured: queries of up to three stems with an absent word by themselves, and trained vectors on public data.
+The omission cannot affect the gate's [identifier probes](release-gate.md#identifier-probes-at-40-sites).
+
+## Stored versions
+
 Lexical format 2 marks the versions that omit terms, so stored versions keep their scores, and an earlier release refuses the new ones. An omitted word is not among `matched_terms`.
 The rule gains nothing before the first round, when all terms have one IDF. Shrinking the index instead is impossible: versions share the postings, and a query of only frequent words needs them.

@@ -116,3 +116,22 @@ model stayed the reference.
 | Skip the comparison in the first round | That round has no gate, and the next reference still remembers the pairs. Not built. |
 | Evaluate on pairs that both rules hold out | 1 in 256 pairs, about 9 queries in this test. Not built. |
 | Keep the old rule for descendants of old rounds | Chosen. The manifests already show the descent. Those models keep the old rule's blindness to overfitting. |
+
+## Identifier probes at 40 sites
+
+A run with 400M documents rejected its ninth round, the first with [omitted terms](omitted-terms.md): `origin_identifier_mrr` fell from 0.341 to 0.247.
+The upgrade was suspected, wrongly. The probes rank densely and have one word, and the encoder, training and the gate had not changed.
+One simulation of 40 sites with 5,000 synthetic pairs each, without a gate, masking or the vocabulary, scored each version under both lexical formats:
+
+| Rounds | 0 | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 11 |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| Probe MRR, equal in formats 1 and 2 | 0.344 | 0.468 | 0.408 | 0.352 | 0.309 | 0.277 | 0.258 | 0.246 | 0.236 | 0.232 | 0.226 |
+| With other numbers at each site | 0.329 | 0.457 | 0.397 | 0.340 | 0.299 | 0.271 | 0.250 | 0.237 | 0.230 | 0.227 | 0.224 |
+| Under hybrid ranking | 1 | 1 | 1 | 1 | 1 | 1 | 1 | 1 | 1 | 1 | 1 |
+
+It is not noise either: four sets of numbers differ by at most 0.02, and the decline is monotonic. Training really costs dense ranking a third of its identifier MRR, and with 5,120 probes
+the limit is about 0.26. After a rejection the next round returns to the best version and halves the step, which explains that it can pass. So a large consortium
+reaches this limit after six to nine rounds on this corpus, and should then expect further rejections. The run's earlier evaluations were not kept.
+
+The gate is unchanged, because dense ranking is what a site without `send_terms` gets. The remedy belongs in training, for example
+pairs with invented numbers, which would keep the weight of digits. That was not tried.

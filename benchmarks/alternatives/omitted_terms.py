@@ -1,6 +1,6 @@
 """Rules by which a model version could omit frequent words from the score: their scan CPU and nDCG@10.
 
-python -m benchmarks.alternatives.omitted_terms quality BEIR_DIRECTORY
+python -m benchmarks.alternatives.omitted_terms quality BEIR_DIRECTORY [--suffix ABSENT_WORD]
 python -m benchmarks.alternatives.omitted_terms cost SITE_DIRECTORY --terms NAME --segments NAME
 
 `SITE_DIRECTORY` is one of `benchmarks.index.scan`. journal/omitted-terms.md has the results.
@@ -68,9 +68,14 @@ class OmittingModel(LexicalModel):
         return LexicalQuery(parsed.content[:4] + terms[is_kept].tobytes()) if is_kept.any() else parsed
 
 
-def create_variants(model: LexicalModel) -> list[OmittingModel]:
+class ProductModel(LexicalModel):
+    def __str__(self) -> str:
+        return "lexical format 2"
+
+
+def create_variants(model: LexicalModel) -> list[LexicalModel]:
     fields = (model.weight, model.document_count, model.average_length, model.idf_codes)
-    return [OmittingModel(*fields, False, *thresholds) for thresholds in THRESHOLDS]
+    return [*(OmittingModel(*fields, False, *each) for each in THRESHOLDS), ProductModel(*fields, True)]
 
 
 def create_encoder() -> Encoder:
@@ -79,13 +84,13 @@ def create_encoder() -> Encoder:
         return load_encoder(file.name)
 
 
-def measure_quality(directory: Path) -> None:
+def measure_quality(directory: Path, query_suffix: str) -> None:
     """The first model's vectors, with the term statistics of the corpus."""
     dataset, encoder = read_dataset(directory), create_encoder()
     ids, texts, queries = (
         list(dataset.documents),
         list(dataset.documents.values()),
-        dataset.list_test_queries(),
+        [f"{query} {query_suffix}" for query in dataset.list_test_queries()],
     )
     dense_scores = encoder.encode_queries(queries) @ encoder.encode_documents(texts).T
     for variant in create_variants(LexicalModel.from_counts(count_terms(texts), encoder.lexical.weight)):
@@ -138,9 +143,10 @@ def main() -> None:
     parser.add_argument("--terms", default="new")
     parser.add_argument("--segments", default="new")
     parser.add_argument("--queries", type=int, default=1_000)
+    parser.add_argument("--suffix", default="", help="a word to append to each query of `quality`")
     options = parser.parse_args()
     if options.command == "quality":
-        measure_quality(options.directory)
+        measure_quality(options.directory, options.suffix)
     else:
         measure_cost(options.directory, options.terms, options.segments, options.queries)
 

@@ -50,6 +50,19 @@ def test_a_version_stores_whether_it_omits_frequent_terms(omits_frequent_terms):
     assert score > 1 and (frequent_score == 0) == omits_frequent_terms
 
 
+@pytest.mark.parametrize("rare_words", ["reviwe", "Kowalczyk", "44171234", "reviwe 44171234"])
+def test_rare_words_omit_no_word_of_a_longer_query(rare_words):
+    texts = ["account card fee"] * 1_500 + ["card review"] * 480 + ["chargeback"] * 20
+    model = LexicalModel.from_counts(count_terms(texts), 3)
+
+    def list_words(query):
+        return [word for _, word in model.parse_query(query).words]
+
+    assert list_words(f"account fee review {rare_words}") == ["account", "fee", "review", *rare_words.split()]
+    assert list_words(f"account fee chargeback {rare_words}") == ["chargeback", *rare_words.split()]
+    assert list_words(f"account {rare_words}") == rare_words.split()
+
+
 @pytest.mark.parametrize(
     "spellings",
     [

@@ -60,7 +60,8 @@ class LexicalQuery(NamedTuple):
 class LexicalModel:
     """`LexicalModel(weight)` has no statistics: all terms have the same IDF. Raises ValueError if invalid.
 
-    With `omits_frequent_terms`, a query does not score a term with under a tenth of its highest IDF.
+    With `omits_frequent_terms`, a query does not score a term with under a tenth of its stems' highest IDF.
+    Rare stems count towards that IDF only in a query of up to three stems.
     """
 
     weight: float

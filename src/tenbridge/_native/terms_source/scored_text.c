@@ -5,7 +5,7 @@
 #include "patterns.h"
 
 enum { MIN_NAME_LENGTH = 4, MAX_NAME_LENGTH = 24, SHORT_PART = 2, LONG_PART = 3, MIN_CONSONANT_COUNT = 3 };
-enum { MAX_IDF_RATIO = 10 };
+enum { MAX_IDF_RATIO = 10, MAX_LOOKUP_STEM_COUNT = 3 };
 enum { MIN_SLOT_COUNT = 512, CACHED_STEM_COUNT = 1 << 15, MIN_CACHED_TEXT_COUNT = 128 };
 /* Above every code point, so that the hashes of different kinds of term differ. */
 enum { FORM_SALT = 0x200000, CONSONANT_SALT, PART_SALT };
@@ -203,10 +203,14 @@ static float compute_weight_factor(ChosenTerm chosen, const IdfTable *table, flo
     return is_rare_form ? 1 + form_factor : 1;
 }
 
-/* Such a term hardly changes a ranking, but has the longest postings (journal/omitted-terms.md). */
-static size_t omit_frequent_terms(ChosenTerm *chosen, size_t count) {
+/* Such a term hardly changes a ranking, but has the longest postings (journal/omitted-terms.md). A rare stem is the
+ * subject of a short query. In a longer one it may match no document, and the other stems then decide the ranking. */
+static size_t omit_frequent_terms(ChosenTerm *chosen, size_t count, size_t stem_count, uint8_t rare_code) {
     size_t max_code = 0, kept_count = 0;
-    for (size_t i = 0; i < count; i++) max_code = chosen[i].idf_code > max_code ? chosen[i].idf_code : max_code;
+    for (size_t i = 0; i < stem_count; i++) {
+        if (chosen[i].idf_code == rare_code && stem_count > MAX_LOOKUP_STEM_COUNT) continue;
+        if (chosen[i].idf_code > max_code) max_code = chosen[i].idf_code;
+    }
     for (size_t i = 0; i < count; i++)
         if (MAX_IDF_RATIO * (size_t)chosen[i].idf_code >= max_code) chosen[kept_count++] = chosen[i];
     return kept_count;
@@ -232,7 +236,7 @@ size_t choose_query_terms(const TextTerms *terms, const IdfTable *table, ChosenT
     size_t stem_count = 0;
     while (stem_count < count && chosen[stem_count].term->kind == STEM_TERM) stem_weight += chosen[stem_count++].weight;
     for (size_t i = 0; i < count; i++) chosen[i].weight *= compute_weight_factor(chosen[i], table, stem_count) / stem_weight;
-    if (table->omits_frequent_terms) count = omit_frequent_terms(chosen, count);
+    if (table->omits_frequent_terms) count = omit_frequent_terms(chosen, count, stem_count, table->rare_code);
     qsort(chosen, count, sizeof *chosen, compare_hashes);
     return count;
 }
