@@ -91,6 +91,7 @@ class TaskSet:
 
     def __init__(self, sibling: "TaskSet | None" = None) -> None:
         self._tasks: set[asyncio.Task[Any]] = set()
+        self._is_closed = False
         self._grid_origin: float | None = sibling._grid_origin if sibling else None
 
     def spawn(self, coroutine: Coroutine[Any, Any, Any], name: str) -> asyncio.Task[Any]:
@@ -124,6 +125,9 @@ class TaskSet:
                     if repr(error) != last_failure:
                         _log_failure(name, error)
                     last_failure = repr(error)
+                # `asyncio.wait_for` drops a cancellation that coincides with the end of what it awaits.
+                if self._is_closed:
+                    return
                 if last_failure and retry_s is not None:
                     delay_s = retry_s
                 else:
@@ -135,6 +139,7 @@ class TaskSet:
         return self.spawn(run_repeatedly(), name)
 
     async def close(self) -> None:
+        self._is_closed = True
         for task in self._tasks:
             task.cancel()
         await asyncio.gather(*self._tasks, return_exceptions=True)

@@ -182,7 +182,9 @@ class ErasureService:
         is_replaced = self._eraser.has_replaced_database(self._state.marks)
         if is_replaced:
             self._erasures = {key: each for key, each in self._erasures.items() if each in waiting}
-        if not (waiting or is_scheduled or is_incomplete or is_replaced):
+        # A pass during a move would refuse the peers' segments, which hold dead rows, and build its own.
+        is_moving = len(self._shards.serving_replicas) < len(self._shards.replicas)
+        if not (waiting or is_scheduled or is_incomplete or (is_replaced and not is_moving)):
             return
         self._eraser.is_urgent = bool(waiting)
         self._eraser.backup_deadline = read_clock() + self._interval_s / 2
