@@ -34,3 +34,26 @@ was new, and shared. c6df0b5 rejected it or made it private. It is rejected agai
 to exit in the idle class and 2.0 s in the batch class (one run each). The worker now leaves the idle class when it is killed.
 
 **A failed thread start blocked a host name permanently,** because its lookup stayed pending. It now fails that lookup only.
+
+## The rewrites of the search path, the term index and replication
+
+Every removed or changed line of `git diff 2d181a6 3728e073 -- tests` was read, without the implementation. Where a limit had become weaker, the former one was run against the new code.
+
+| Test | Change | Result |
+|---|---|---|
+| `check_durability` of the shard log simulator | Any later configuration's majority sufficed, for every entry | **Restored:** only for a barrier, which a deposed leader acknowledges by timeout |
+| The simulator's barrier acknowledgements | Only those in `_applied_barriers` are recorded | As strict. In the seeded runs, all 1,410 others were the leader's own barriers. |
+| `test_foreign_search_gets_no_hits_if_its_audit_write_fails` | The log failed before the search, no longer during it | **Restored:** it fails during the flush |
+| `test_short_job_overtakes_long_ones_of_the_same_site` | 5 long jobs instead of 20 | **Restored** |
+| `test_scan_reads_the_required_number_of_best_lists` | Twice the tolerance | **Restored** |
+| `test_segment_is_built_again_after_a_read_finds_damage` | A rare word instead of a frequent one | **Restored:** both are tested. The whole file after its first block is now zeroed, instead of half. |
+| `test_damaged_postings_never_give_a_dead_row` | Spares a trailer of 32 bytes instead of a header of 16 | The format changed, and a damaged trailer is refused. **Added** a test of each of its bytes. |
+| `test_slow_site_is_searched_again_after_a_long_outage` | The last 256 or more searches instead of the last 320 | The former test was wrong: with seed 6, one more group starts during the outage. The new one requires every later group, with eight seeds: 256 to 384 searches. |
+| `test_sites_take_turns_and_each_has_its_own_queue_limit` | The order `ababa` is no longer required | The order is now `abbaa`, by measured cost. `test_sites_get_equal_shares_whatever_their_number_of_users` covers the shares. |
+| `test_node_that_was_disconnected_is_avoided_until_it_has_caught_up` | The node gets its share gradually | New behaviour; the full share is still required in the end |
+| Three tests of phrase read limits | Use words that the new word sequences cannot exclude | The limit is still reached, and the former phrases have tests that require an answer |
+| `test_hybrid_search_builds_no_keys_of_pending_rows` | The postings may be 80% of the segment, instead of half | Weaker in that ratio. Their buffer is still limited to their own size plus 128 bytes (64 before). |
+| `test_process_scaling.py`, `test_key_search.py` | Deleted; rewritten | The scaler and the interpolated search are gone. `test_process_count.py` has the remaining case. |
+| Two deleted known issues | | Now passing tests: `check_refused_writes` and `test_rare_and_absent_phrases_of_common_words_need_few_reads` |
+| `test_backup_is_not_awaited_because_its_target_may_have_discarded_it` | Deleted | `test_backup_is_not_awaited_and_its_node_is_asked_last` covers the order of attempts. Nothing asserts that the backup's node is not counted as overdue. |
+| `tests/faults`, the authorization tables, `test_overload.py` | | Only additions or stricter limits |

@@ -100,7 +100,7 @@ def test_weights_solve_the_least_squares_problem(dimension, lists_per_vector):
 @pytest.mark.parametrize("reference_exponent", [0, 2])
 def test_scan_reads_the_required_number_of_best_lists(dimension, query_count, reference_exponent):
     """A first segment fixes the threshold at zero, which counts as 0.001."""
-    count, tolerance = 1500, 0.004 + 0.06 / np.sqrt(dimension)
+    count, tolerance = 1500, 0.002 + 0.03 / np.sqrt(dimension)
     codebook = Codebook(np.zeros(dimension, np.float32), create_vectors(304, dimension, 1))
     vectors, queries = (
         create_vectors(count, dimension, 2).astype(np.float16),

@@ -37,7 +37,7 @@ def call_function(function):
 def test_short_job_overtakes_long_ones_of_the_same_site():
     async def submit_jobs():
         scan_executor = ScanExecutor(1)
-        long_jobs = [submit_steps(scan_executor, run_forever())[0] for _ in range(5)]
+        long_jobs = [submit_steps(scan_executor, run_forever())[0] for _ in range(20)]
         assert await submit_steps(scan_executor, call_function(lambda: 7))[1] == 7
         for job in long_jobs:
             job.cancel()

@@ -467,7 +467,11 @@ def test_hits_get_their_documents_while_the_site_waits_for_a_slow_node(
 
 def test_foreign_search_gets_no_hits_if_its_audit_write_fails(run_scenario):
     async def scenario(node):
-        node.is_writable = False
+        def fail_flush(mark, timeout_s, callback):
+            node.is_writable = False
+            callback()
+
+        node.call_after_flush = fail_flush
         reply = await node.start_search().future
         assert (reply.failure, reply.hits.block) == ("incomplete", b"")
 

@@ -57,7 +57,7 @@ class History:
             detail = f"{name} applied {entry} at index={index}, expected {self.entries[index - 1]}"
             raise GuaranteeViolationError("agreement", detail)
 
-    def check_durability(self, index, nodes, configuration):
+    def check_durability(self, index, nodes, configuration, is_barrier):
         """At its acknowledgement an entry is on the disks of a majority of the voters, counting lost ones."""
         entry = self.entries[index - 1]
         holders = [node.name for node in nodes if node.has_lost_data or node.disk.contains(index, entry)]
@@ -66,9 +66,8 @@ class History:
             return len(set(holders).intersection(voters)) > len(voters) // 2
 
         # A deposed leader acknowledges a barrier by timeout, when the replicas may have moved.
-        later_configurations = filter(
-            None, (find_configuration(each.payload) for each in self.entries[index:])
-        )
+        later_entries = self.entries[index:] if is_barrier else ()
+        later_configurations = filter(None, (find_configuration(each.payload) for each in later_entries))
         if not any(has_majority(each.voters) for each in chain([configuration], later_configurations)):
             raise GuaranteeViolationError("durability", f"index={index} is only on the disks of {holders}")
 

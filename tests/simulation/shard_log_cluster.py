@@ -108,7 +108,7 @@ class SimulatedCluster:
 
     def record_acknowledgement(self, index, is_barrier, configuration):
         self.counters["barriers" if is_barrier else "writes"] += 1
-        self.history.check_durability(index, list(self.nodes.values()), configuration)
+        self.history.check_durability(index, list(self.nodes.values()), configuration, is_barrier)
         self.history.record_acknowledgement(index, is_barrier, self.time)
         # Right after an acknowledgement, the replicas that lack the entry are the ones worth reading.
         for node in self.nodes.values():

@@ -38,7 +38,7 @@ class GenerationHistory(History):
         if self._states.setdefault((self.active_node.core.generation, index), state) != state:
             raise GuaranteeViolationError("agreement", f"{name} has another state at index={index}")
 
-    def check_durability(self, index, nodes, configuration):
+    def check_durability(self, index, nodes, configuration, is_barrier):
         """Any disk may have been lost."""
 
     def record_acknowledgement(self, index, is_barrier, time):

@@ -81,16 +81,17 @@ def test_no_damaged_block_changes_a_result(shard, tmp_path, create_damage):
 
 
 @pytest.mark.parametrize("is_reopened", [False, True])
-def test_segment_is_built_again_after_a_read_finds_damage(shard, is_reopened):
+@pytest.mark.parametrize("word", [WORDS[0], WORDS[-1]], ids=["frequent", "rare"])
+def test_segment_is_built_again_after_a_read_finds_damage(shard, is_reopened, word):
     if is_reopened:
         shard.reopen_terms()
-    (path,), expected_ids = shard.directory.iterdir(), shard.find_word(WORDS[-1])
+    (path,), expected_ids = shard.directory.iterdir(), shard.find_word(word)
     content = path.read_bytes()
     overwrite_bytes(path, BLOCK_BYTES, bytes(len(content) - BLOCK_BYTES))
     with pytest.raises(UnavailableError, match="term segment"):
-        shard.find_word(WORDS[-1])
+        shard.find_word(word)
     shard.run_jobs()
-    assert (shard.find_word(WORDS[-1]), path.read_bytes()) == (expected_ids, content)
+    assert (shard.find_word(word), path.read_bytes()) == (expected_ids, content)
 
 
 def test_merge_does_not_copy_damage_into_a_valid_file(shard):

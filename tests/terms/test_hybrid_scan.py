@@ -183,6 +183,19 @@ def test_damaged_postings_never_give_a_dead_row(site):
         assert all(IS_LIVE[int(site.snapshots[shard].get_id(row))] for shard, row in list_hit_rows(block))
 
 
+def test_damaged_trailer_is_refused_or_gives_no_dead_row(site):
+    first, (content, *others) = [view.get_scored_postings() for view in site.views.values()]
+    for offset in range(1, 33):
+        for bit in (1, 128):
+            damaged = bytearray(content)
+            damaged[-offset] ^= bit
+            try:
+                block, *_ = site.search_natively(QUERIES[0], (first, (memoryview(bytes(damaged)), *others)))
+            except ValueError:
+                continue
+            assert all(IS_LIVE[int(site.snapshots[shard].get_id(row))] for shard, row in list_hit_rows(block))
+
+
 def test_hybrid_search_builds_no_keys_of_pending_rows(tmp_path):
     shard = TermShard(tmp_path)
     shard.put_text(" ".join(map(str, range(1_000, 1_300))))
