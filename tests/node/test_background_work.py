@@ -10,15 +10,17 @@ from tenbridge.service import TaskSet
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="leaving the idle scheduling class needs a privilege")
-def test_worker_leaves_the_idle_class_when_its_jobs_make_no_progress(monkeypatch):
+@pytest.mark.parametrize("cause", ["starved job", "urgent job"])
+def test_worker_leaves_the_idle_class(monkeypatch, cause):
     monkeypatch.setattr(priority, "SAMPLE_INTERVAL_S", 0.05)
     jobs = []
 
     async def observe_policies(pid):
-        task = asyncio.create_task(priority.WorkerPriority(pid).manage_priority(lambda: bool(jobs)))
+        conditions = (lambda: "starved job" in jobs), (lambda: "urgent job" in jobs)
+        task = asyncio.create_task(priority.WorkerPriority(pid).manage_priority(*conditions))
         await asyncio.sleep(0.3)
         assert os.sched_getscheduler(pid) == os.SCHED_IDLE
-        jobs.append("job")
+        jobs.append(cause)
         async with asyncio.timeout(60):
             while os.sched_getscheduler(pid) == os.SCHED_IDLE:
                 await asyncio.sleep(0.01)

@@ -3,6 +3,7 @@
 import asyncio
 import math
 import shutil
+from contextlib import nullcontext
 from pathlib import Path
 
 import numpy as np
@@ -92,7 +93,9 @@ class RowEmbedder:
         model_path = await self._models.fetch(sha256, SERVED_VERIFICATION_INTERVAL_S)
         self._running_call_count += 1
         try:
-            await self._run_jobs(replica, sha256, model_path, rows)
+            # No peer has delivered these rows, so no replica may be able to serve the active version.
+            with self._worker.mark_urgent() if self._shards.is_active(sha256) else nullcontext():
+                await self._run_jobs(replica, sha256, model_path, rows)
         finally:
             self._running_call_count -= 1
 

@@ -6,7 +6,7 @@ import itertools
 import logging
 import os
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import TypeVar
 
 import msgspec
@@ -39,7 +39,7 @@ class WorkerClient:
         self._node_name = node_name
         self._tasks = tasks
         self._has_low_priority = has_low_priority
-        self._training_job_count = 0
+        self._training_job_count = self._urgent_count = 0
         self._job_input: asyncio.StreamWriter | None = None
         self._reader: asyncio.Task[None] | None = None
         self._priority_task: asyncio.Task[None] | None = None
@@ -55,6 +55,15 @@ class WorkerClient:
     @property
     def is_stalled(self) -> bool:
         return self._idle_check_count >= STALL_CHECK_COUNT
+
+    @contextlib.contextmanager
+    def mark_urgent(self) -> Iterator[None]:
+        """Searches wait for the jobs in this block, so the worker leaves the idle scheduling class."""
+        self._urgent_count += 1
+        try:
+            yield
+        finally:
+            self._urgent_count -= 1
 
     async def run(self, job: msgspec.Struct, result_type: type[ResultT]) -> ResultT:
         """A cancelled job still runs to its end in the worker."""
@@ -134,7 +143,9 @@ class WorkerClient:
                     self._read_replies(process, process.stdout), "read worker replies"
                 )
                 if self._has_low_priority:
-                    priority = WorkerPriority(process.pid).manage_priority(lambda: bool(self._replies))
+                    priority = WorkerPriority(process.pid).manage_priority(
+                        lambda: bool(self._replies), lambda: self._urgent_count > 0
+                    )
                     self._priority_task = self._tasks.spawn(priority, "manage worker priority")
                 watchdog = self._tasks.spawn(self._kill_when_hung(process), "watch worker")
                 self._reader.add_done_callback(lambda _: watchdog.cancel())

@@ -20,8 +20,8 @@ BOOST_DURATION_S = 20.0
 class WorkerPriority:
     """The worker runs in the idle scheduling class, which any search preempts.
 
-    It moves to the normal class for a while whenever it has jobs but hardly runs. Only a privileged
-    process may leave the idle class, so without that privilege the worker is merely niced.
+    It moves to the normal class for a while whenever it has an urgent job, or has jobs but hardly runs.
+    Only a privileged process may leave the idle class, so without that privilege the worker is merely niced.
     """
 
     def __init__(self, pid: int) -> None:
@@ -30,7 +30,7 @@ class WorkerPriority:
         os.setpriority(os.PRIO_PROCESS, pid, niceness)
         self._set_policy(os.SCHED_BATCH)
 
-    async def manage_priority(self, has_jobs: Callable[[], bool]) -> None:
+    async def manage_priority(self, has_jobs: Callable[[], bool], is_urgent: Callable[[], bool]) -> None:
         """Run until cancelled, or return at once without the privilege."""
         try:
             # Raising a priority needs the same privilege as leaving the idle class.
@@ -40,14 +40,14 @@ class WorkerPriority:
         while True:
             self._set_policy(os.SCHED_IDLE)
             try:
-                await self._wait_for_starvation(has_jobs)
+                await self._wait_for_boost(has_jobs, is_urgent)
             finally:
                 # Also at a cancellation: a killed worker needs CPU time to free its memory and exit.
                 self._set_policy(os.SCHED_BATCH)
             await asyncio.sleep(BOOST_DURATION_S)
 
-    async def _wait_for_starvation(self, has_jobs: Callable[[], bool]) -> None:
-        while True:
+    async def _wait_for_boost(self, has_jobs: Callable[[], bool], is_urgent: Callable[[], bool]) -> None:
+        while not is_urgent():
             start_cpu_s = read_cpu_seconds(self._pid) if has_jobs() else None
             await asyncio.sleep(SAMPLE_INTERVAL_S)
             if start_cpu_s is None or not has_jobs():
