@@ -215,7 +215,7 @@ def parse_arguments() -> argparse.Namespace:
         default=[1],
         help="memory that a stub reads for each query instead of the scan; 0 runs the real scan",
     )
-    parser.add_argument("--uneven", action="store_true", help="vary the stub's cost between queries")
+    parser.add_argument("--uneven", action="store_true", help="let the stub checksum a varying size")
     parser.add_argument("--long", action="store_true", help="send searches of the long cost class")
     parser.add_argument("--stall-fraction", type=float, default=STALL_FRACTION)
     parser.add_argument("--duration", type=float, default=5, help="of each window, in seconds")

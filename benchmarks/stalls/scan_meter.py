@@ -1,6 +1,7 @@
 """Measures the CPU time of a node's index scans for benchmarks/node_load.py, and can replace them by a stub.
 
 The directory holds two kinds of int64: `stub_bytes`, from the benchmark, and each node's `PID.scan_ns`.
+A negative `stub_bytes` selects the stub of uneven cost.
 """
 
 import ctypes
@@ -39,18 +40,16 @@ def create_hit_block(limits: tuple[int, ...]) -> bytes:
     return struct.pack("<I", len(limits)) + b"".join(queries)
 
 
-def count_stub_bytes(mean_bytes: int, queries: bytes, limits: tuple[int, ...]) -> int:
-    """A negative `mean_bytes` gives each query a cost of its own, which is the same at every node.
+def compute_uneven_cost(queries: bytes, limits: tuple[int, ...], shard_count: int) -> float:
+    """Each query has a cost of its own, with a mean of 1 on eight shards, which is the same at every node.
 
     Like that of hybrid scans of 10M passages, it is log-normal, and five times as high at k=100.
     """
-    if mean_bytes > 0:
-        return mean_bytes * len(limits)
-    row_bytes, total = len(queries) // len(limits), 0.0
+    row_bytes, cost = len(queries) // len(limits), 0.0
     for index, limit in enumerate(limits):
         quantile = 0.005 + 0.99 * zlib.crc32(queries[index * row_bytes : (index + 1) * row_bytes]) / 2**32
-        total += (5 if limit > 10 else 1) * math.exp(LOG_COSTS.inv_cdf(quantile))
-    return int(-mean_bytes * total)
+        cost += (5 if limit > 10 else 1) * math.exp(LOG_COSTS.inv_cdf(quantile))
+    return cost * (shard_count / 8) ** 0.75
 
 
 def install_meter(directory: Path, cores_per_node: int) -> None:
@@ -70,18 +69,33 @@ def install_meter(directory: Path, cores_per_node: int) -> None:
     find_byte, search = ctypes.CDLL(None).memchr, PreparedScan.search
     find_byte.argtypes = (ctypes.c_void_p, ctypes.c_int, ctypes.c_size_t)
 
-    def search_with_meter(scan, queries, limits, *arguments, **keywords):
-        """Like a real scan, the stub releases the GIL and evicts the core's caches."""
+    start_s = time.thread_time()
+    zlib.crc32(memoryview(buffer)[: BUFFER_BYTES // 4])
+    checksum_bytes_per_s = BUFFER_BYTES // 4 / (time.thread_time() - start_s)
+
+    def read_memory(remaining_bytes: int) -> None:
+        while (byte_count := min(remaining_bytes, BUFFER_BYTES)) > 0:
+            find_byte(ctypes.addressof(buffer) + random.randint(0, BUFFER_BYTES - byte_count), 0, byte_count)
+            remaining_bytes -= byte_count
+
+    def compute_checksum(byte_count: float, time_limit_s: float) -> None:
+        """Costly scans that only read memory would slow each other down."""
+        max_bytes = time_limit_s * checksum_bytes_per_s
+        zlib.crc32(memoryview(buffer)[: int(min(byte_count, max_bytes))])
+        if byte_count > max_bytes:
+            raise TimeoutError
+
+    def search_with_meter(scan, queries, limits, lexical=None, *time_limit_s):
+        """Like a real scan, the stub releases the GIL. The scan of an identifier's few rows is free."""
         start_ns = time.thread_time_ns()
         try:
             if not stub_bytes[0]:
-                return search(scan, queries, limits, *arguments, **keywords)
-            # The scan of an identifier's few rows has no segments.
-            remaining_bytes = count_stub_bytes(stub_bytes[0], queries, limits) if scan.segments else 0
-            while (byte_count := min(remaining_bytes, BUFFER_BYTES)) > 0:
-                offset = random.randint(0, BUFFER_BYTES - byte_count)
-                find_byte(ctypes.addressof(buffer) + offset, 0, byte_count)
-                remaining_bytes -= byte_count
+                return search(scan, queries, limits, lexical, *time_limit_s)
+            if scan.segments and stub_bytes[0] > 0:
+                read_memory(stub_bytes[0] * len(limits))
+            elif scan.segments:
+                cost = compute_uneven_cost(queries, limits, len(scan.shards))
+                compute_checksum(-stub_bytes[0] * cost, min(time_limit_s, default=math.inf))
             return create_hit_block(limits)
         finally:
             elapsed_ns = time.thread_time_ns() - start_ns

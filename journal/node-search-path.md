@@ -1,0 +1,88 @@
+# The node's side of a search
+
+[search.md](../docs/search.md#scans) describes the result, and [scan-scheduling.md](scan-scheduling.md) the threads under overload.
+
+## Problem
+
+Every query is one exchange with each of 40 sites. Without its scan, an exchange cost a node about ten times an empty TLS exchange in Python, with 10 to 13 context
+switches. The durable audit record was the largest part: a task, two timers, a thread and about 23 system calls per block. Then came the node's
+fan-out to itself and the hand-off to a scan thread. Hedges repeated 13 to 15% of the scans. At 400M documents, one query of a second was hedged until it occupied every replica.
+
+## Method
+
+`python -m benchmarks.node_load` sends real nodes the exchanges of 48 gateways: two queries each, 1% shard stalls, and a tied backup for two in seven.
+A stub that reads 1 MB per query replaces the scan, and its measured CPU time is subtracted. The variants are in
+[`search_variants.py`](../benchmarks/alternatives/search_variants.py).
+
+Its first version opened its connections inside the measured window. With six nodes, 288 handshakes then delayed the load, and both builds showed a p99 of 500 ms. We
+blamed hedges for that before we profiled it.
+
+RESULTS
+
+## Each change by itself
+
+Three nodes on one core each, 1,500 exchanges/s, CPython 3.11, in three alternated runs of 4 s. The machine was busy, and equal runs differ by 30%.
+
+| Variant | CPU per exchange, µs | Context switches | p50, ms | Stub's time, µs |
+|---|---|---|---|---|
+| c6df0b5 | 812, 934, 834 | 9.8 | 4.5, 4.1, 3.6 | 119, 126, 107 |
+| **All changes** | **479, 451, 618** | 4.0 | 3.8, 3.5, 4.1 | 97, 94, 117 |
+| Every scan in a thread, with a fan-out | 599, 718, 755 | 8.2 | 3.7, 3.9, 4.2 | 94, 111, 112 |
+| A block as soon as a record waits | 654, 566, 584 | 6.8 | 1.5, 1.2, 1.3 | 104, 102, 111 |
+| A block every 10 ms instead of 5 | 539, 468, 486 | 2.7 | 6.9, 6.6, 6.5 | 115, 101, 101 |
+| Backups that do not wait for the audit write | 479, 581, 615 | 3.9 | 3.7, 4.7, 4.2 | 114, 133, 131 |
+
+The new audit writer alone, before the other changes, gave 817 µs against 944, in one run.
+
+### Audit records
+
+We expected preallocation or direct I/O to make a durable block cheap. They do not, on ext4 without a journal on a virtual disk:
+
+| One thread, a block of 500 bytes every 5 ms, two runs | CPU per block, µs | Context switches |
+|---|---|---|
+| Only the sleep | 77, 73 | 1.0 |
+| Append and `fdatasync` | 338, 384 | 3.9 |
+| Overwrite a preallocated file | 318, 351 | 3.9 |
+| The same with `O_DIRECT` | 351, 384 | 3.9 |
+
+So the file format stays, and only fewer blocks help. A journalling file system may differ; none was measured. The old rule paused only after a block with several records, so at 500 requests/s most blocks held
+one. Now every block of a search starts a pause, which the writer thread keeps by itself. A waiting reply is a tuple in a list, and one timer covers all timeouts.
+
+The interval is a trade-off. A query waits for the slowest of 40 sites, so it pays nearly the whole interval. 10 ms saves too little for that. No pause saves 2.5 ms per site, but costs about 100 µs,
+and two of its three runs had a p99 of 65 and 96 ms from stalls of the shared disk. Asynchronous I/O and a native writer were not built: they would bypass the tests' injected `fdatasync` faults, and two thirds of a block's cost are in the kernel.
+
+**Backups had started needlessly.** The first node cancels a backup with its reply, and that waited up to 6 ms for its audit block, while the backup waited only for a hedge delay.
+The stub's time above shows the repeated scans: about a fifth more.
+
+### Scans in the event loop
+
+[The previous design](search-path.md) kept all scans in threads, because one phrase search in the loop had stopped a site. Now the native scan has a time limit, so a wrong estimate costs at most 2 ms and a restart.
+The estimates are learned per order of magnitude of k and of the terms' size, since the index's calibration covers only the vector search.
+
+The direct path is not a second implementation. Every scan still starts in `LocalSearcher.start_search`, which may now answer before it returns, and the router creates its fan-out only if it has not.
+A site with two shard groups always has a fan-out. That was 8% of its event loops' time in a profile, so we did not flatten it: its cost is three wake-ups instead of one.
+
+### Hedges by progress
+
+Queries of one class differ a lot: on 10M case notes, the median hybrid scan took 1.2 ms and the 99th percentile 38. A delay from the typical time therefore hedges exactly the costly scans, which a replica cannot finish sooner.
+
+| Option | Verdict |
+|---|---|
+| Scale the delay by the expected time of the query's class | The first version. It misses the variation within a class. |
+| Peers and sites report their progress | Not built: it needs a new frame, and a timer at every peer. The gateway compares a site with the batch's other sites instead. |
+| Give duplicates a time limit | Not built: a costly search whose first node is cut off would fail |
+| **Read the scan thread's CPU clock** | Chosen. A scan that is stalled, paged out or without a core uses no CPU time, and is hedged after 1 ms. One that gets half a core is never hedged. |
+
+The own scan also stands for the peer's: the logarithms of one query's times on two halves of the shards had a correlation of 0.83 to 0.98 on three corpora. Once the own scan has run for 3 ms, the node also cancels its backup.
+
+A scan that exceeds its limit restarts in the long threads, so costly queries cannot hold the short ones. If several are idle, they divide its shards.
+Measured in one thread, on 600 queries:
+
+| Mean, ms | Whole | The slower of two halves | Both halves |
+|---|---|---|---|
+| 10M passages, long queries | 12.3 | 7.8 | 14.7 |
+| 10M passages, the slowest 3% | 20.2 | 11.7 | 22.2 |
+| 10M case notes, the slowest 3% | 35.5 | 25.3 | 44.0 |
+| 3M synthetic documents, short queries | 0.48 | 0.39 | 0.71 |
+
+ROOFLINE
