@@ -6,6 +6,7 @@ import os
 import threading
 import time
 from functools import partial
+from types import SimpleNamespace
 
 import pytest
 
@@ -13,7 +14,7 @@ from tenbridge.clock import read_clock
 from tenbridge.executor import Job, ScanExecutor
 from tenbridge.fanout.routing import Route, create_hedge_policy
 from tenbridge.index.version_index import PreparedScan
-from tenbridge.node.search.local import LocalAttempt
+from tenbridge.node.search import router
 from tenbridge.node.search.merging import merge_shards
 from tenbridge.node.search.router import ShardRoutes, SiteSearch
 from tenbridge.protocol.search import (
@@ -56,11 +57,18 @@ def test_cpu_time_of_a_job_excludes_its_sleep():
 
 
 @pytest.mark.parametrize(
-    ("core_share", "is_peer_alive", "expected_shards"),
-    [(1, True, set()), (0.6, True, set()), (1, False, {1}), (0.2, True, {0, 1}), (0, True, {0, 1})],
+    ("core_share", "idle_count", "is_peer_alive", "expected_shards"),
+    [
+        (1, 1, True, set()),
+        (0.6, 1, True, set()),
+        (1, 1, False, {1}),
+        (0.2, 1, True, {0, 1}),
+        (0, 1, True, {0, 1}),
+        (0, 0, True, set()),
+    ],
 )
 def test_only_a_scan_without_progress_is_hedged(
-    indexed_shards, monkeypatch, core_share, is_peer_alive, expected_shards
+    indexed_shards, monkeypatch, core_share, idle_count, is_peer_alive, expected_shards
 ):
     """Shard 0 is local, and shard 1 remote. Both scans take 500 ms, in simulated time."""
 
@@ -72,9 +80,16 @@ def test_only_a_scan_without_progress_is_hedged(
         remote_targets = [target for target in targets if target is not routes.local_target]
         for peer in peers:
             peer.handler = lambda _: None
-        searcher.start_search = lambda *_: lambda: None
         start_time = now = read_clock()
-        monkeypatch.setattr(LocalAttempt, "measure_scan_time", lambda _: core_share * (now - start_time))
+
+        def start_search(request, deadline, attempt):
+            attempt.executor = SimpleNamespace(idle_thread_count=idle_count)
+            attempt.jobs.append(Job(iter(()), "", deadline, None))
+            return lambda: None
+
+        searcher.start_search = start_search
+        monkeypatch.setattr(router, "read_clock", lambda: now)
+        monkeypatch.setattr(Job, "measure_cpu_time", lambda _: core_share * (now - start_time))
         shard_routes = [((1,), Route(remote_targets, policy)), ((0,), routes.routes[0][1])]
         request = ShardRequest(
             QueryBatch(1, "digest-1", QUERY.tobytes(), (10,), SearchOptions()), (), "", None

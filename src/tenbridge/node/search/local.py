@@ -60,9 +60,10 @@ MAX_LOOP_INDEXED_BYTES = 8 * 1024
 class LocalAttempt:
     """A router's callback for `start_search`. It holds an immediate reply, and passes a later one on."""
 
-    __slots__ = ("jobs", "reply", "report")
+    __slots__ = ("executor", "jobs", "reply", "report")
 
     def __init__(self) -> None:
+        self.executor: ScanExecutor | None = None
         self.jobs: list[Job[BatchHits]] = []
         self.reply: ShardReply | None = None
         self.report: Callable[[ShardReply], None] | None = None
@@ -77,6 +78,15 @@ class LocalAttempt:
     def measure_scan_time(self) -> float:
         """Return the CPU time that the scan has had in threads."""
         return sum([job.measure_cpu_time() for job in self.jobs])
+
+    def measure_queue_delay(self, now: float) -> float:
+        """Return the wait behind other scans. A job that does not start beside an idle thread is stalled."""
+        is_busy = self.executor is not None and not self.executor.idle_thread_count
+        delays_s = [
+            job.measure_wait(now) if is_busy and not job.measure_cpu_time() else job.queue_delay_s
+            for job in self.jobs
+        ]
+        return max(delays_s, default=0.0)
 
 
 class LocalSearcher:
@@ -288,6 +298,7 @@ class _LocalSearch:
             )
             executor.submit_job(self._jobs[-1])
         if isinstance(self._report, LocalAttempt):
+            self._report.executor = executor
             self._report.jobs += self._jobs
 
     def _collect_part(

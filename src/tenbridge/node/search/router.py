@@ -202,7 +202,12 @@ class SiteSearch(FanoutDriver[Shards, ShardReply]):
             routes.searcher.counters.shard_failovers += len(shards)
             request = replace(request, wait_for_lease=kind is AttemptKind.RETRY)
         if attempt.target is routes.local_target:
-            return self._send_local_attempt(request, partial(self.handle_result, attempt))
+            cancel = self._send_local_attempt(request, partial(self.handle_result, attempt))
+            if self._local_attempt is not None and self._local_attempt.jobs:
+                attempt.subrequest.due_time = attempt.send_time + super().compute_hedge_delay(
+                    attempt.subrequest
+                )
+            return cancel
         return self.call_target(
             attempt, SEARCH_SHARDS_BULK if request.batch.options.is_bulk else SEARCH_SHARDS, request
         )
@@ -222,31 +227,31 @@ class SiteSearch(FanoutDriver[Shards, ShardReply]):
         return cancel
 
     def compute_hedge_delay(self, subrequest: Subrequest[Shards]) -> float:
-        """The progress of the own scan is visible, so it is examined as soon as it should have started."""
-        if not _has_predictable_cost(self._request.batch):
-            return super().compute_hedge_delay(subrequest)
-        if subrequest.open_attempts[-1].target is self._routes.local_target:
+        """The own scan is examined as soon as it should have started. `send_attempt` revises that."""
+        is_local = subrequest.open_attempts[-1].target is self._routes.local_target
+        if is_local and _has_predictable_cost(self._request.batch):
             return self._routes.estimate_start_delay()
-        return subrequest.route.compute_hedge_delay()
+        return super().compute_hedge_delay(subrequest)
 
     def compute_useful_hedge_time(self, subrequest: Subrequest[Shards]) -> float:
-        """A replica would have the usual queue and need the same CPU time. A hedge saves only other delays.
+        """A replica would have a similar queue and need the same CPU time. A hedge saves only other delays.
 
         A query costs about the same on all shards, so the own scan also predicts those of the peers.
         """
-        routes, batch, attempt = self._routes, self._request.batch, subrequest.open_attempts[-1]
-        scan_s = 0.0 if self._local_attempt is None else self._local_attempt.measure_scan_time()
+        routes, own_scan, attempt = self._routes, self._local_attempt, subrequest.open_attempts[-1]
         is_local = attempt.target is routes.local_target
-        if not _has_predictable_cost(batch):
-            useful_time = super().compute_useful_hedge_time(subrequest)
-            return max(useful_time, attempt.send_time + HEDGE_FACTOR * scan_s) if is_local else useful_time
-        if not is_local:
-            scan_s = scan_s or routes.searcher.costs.estimate_seconds(batch)
-        elif scan_s > MIN_SHARD_HEDGE_DELAY_S and self._on_progress is not None:
+        if own_scan is None or not own_scan.jobs:
+            if is_local and _has_predictable_cost(self._request.batch):
+                return attempt.send_time + routes.estimate_start_delay()
+            return super().compute_useful_hedge_time(subrequest)
+        scan_s = own_scan.measure_scan_time()
+        if is_local and scan_s > MIN_SHARD_HEDGE_DELAY_S and self._on_progress is not None:
             self._on_progress()
             self._on_progress = None
-        delay_s = attempt.target.link.round_trip_s + routes.estimate_start_delay() + HEDGE_FACTOR * scan_s
-        return attempt.send_time + delay_s
+        delay_s = routes.estimate_start_delay() + attempt.target.link.round_trip_s
+        if is_local or _has_predictable_cost(self._request.batch):
+            delay_s += HEDGE_FACTOR * (scan_s + own_scan.measure_queue_delay(read_clock()))
+        return max(attempt.send_time + delay_s, super().compute_useful_hedge_time(subrequest))
 
     def record_reply(self, attempt: Attempt[Shards], reply: ShardReply, now: float) -> None:
         self._queue_delay_s = max(self._queue_delay_s, reply.queue_delay_s)
