@@ -1,6 +1,6 @@
 # One dead node and one restart stopped a site
 
-**Found by** a review of the released code, and reproduced by an independent test. **Fixed for clean stops. Open for crashes.**
+**Found by** a review of the released code, and reproduced by an independent test. **Fixed for clean stops here, and for crashes after 15 s by [voter changes](voter-changes.md).**
 
 **Symptom.** With one node dead, another was stopped with SIGTERM and started. Every request to the site then got 503.
 

@@ -15,8 +15,8 @@ from tests.simulation.shard_log_checkers import GuaranteeViolationError
 from tests.simulation.shard_log_clean_stops import CleanStops
 from tests.simulation.shard_log_cluster import SimulatedCluster
 from tests.simulation.shard_log_lease_changes import LeaseChangeWorkload
-from tests.simulation.shard_log_node import Disk, get_last_position
-from tests.simulation.shard_log_readmission import ReadmissionWorkload
+from tests.simulation.shard_log_node import Disk, find_last_configuration, get_last_position
+from tests.simulation.shard_log_readmission import ReadmissionWorkload, list_entries
 from tests.simulation.shard_log_simulation import RandomWorkload
 
 FAULT_PERIOD_S = 40.0
@@ -146,8 +146,19 @@ class LeaseMembershipWorkload(MembershipChanges, LeaseChangeWorkload):
 
 
 class SeparateLosses:
+    """An old disk of one of two voters looks intact if every later disk is lost as well."""
+
+    def damage_disk(self, node):
+        if any(other.has_lost_data for other in self.nodes if other is not node):
+            backups = self._backups[node.name]
+            backups[:] = [Disk(), *(each for each in backups if self._count_voters(each) > 2)]
+        super().damage_disk(node)
+
+    def _count_voters(self, disk):
+        configuration = find_last_configuration(list_entries(disk))
+        return len(configuration.voters if configuration else self.cluster.initial_members)
+
     def damage_disks(self, node):
-        """An old disk of one of two voters looks intact if every later disk is lost as well."""
         if not (self._node_with_old_disk and self._node_with_old_disk.has_lost_data):
             super().damage_disks(node)
 

@@ -263,6 +263,22 @@ def run_acknowledgement_from_below_a_promotion():
     run_traffic(cluster)
 
 
+def run_demotion_of_the_only_other_holder():
+    cluster, leader, lagging, holder = start_cluster()
+    cluster.filter_message = lambda _, recipient, message: (
+        not (recipient == lagging.name and getattr(message, "entries", ()))
+    )
+    write_entry(cluster)
+    change_members(cluster, [leader.name, lagging.name], [holder.name])
+    cluster.run_for(15)
+    holder.crash()
+    leader.replace_disk(Disk())
+    cluster.filter_message = None
+    holder.start()
+    leader.start()
+    run_traffic(cluster)
+
+
 def run_restart_beside_a_learner_with_the_longest_log():
     cluster, leader, follower, learner = start_cluster()
     demote_node(cluster, learner)
@@ -370,6 +386,7 @@ def run_stop_notice_from_before_two_changes():
         (run_truncation_of_a_demotion, mutations.keep_truncated_configuration, "configuration"),
         (run_restart_after_a_demotion, mutations.ignore_logged_configurations, "configuration"),
         (run_acknowledgement_from_below_a_promotion, mutations.commit_below_configuration, LOSS),
+        (run_demotion_of_the_only_other_holder, mutations.demote_last_holder, LOSS),
         (run_restart_beside_a_learner_with_the_longest_log, mutations.borrow_from_learners, "progress"),
         (run_promotion_after_a_lease_was_shortened, mutations.promote_without_exchange, "barrier"),
         (run_stop_notice_from_before_two_changes, mutations.keep_stop_notices, LOSS),
