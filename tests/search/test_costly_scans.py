@@ -18,6 +18,7 @@ from tenbridge.node.search import router
 from tenbridge.node.search.merging import merge_shards
 from tenbridge.node.search.router import ShardRoutes, SiteSearch
 from tenbridge.protocol.search import (
+    READ_ROWS,
     SEARCH_SITE,
     CostClass,
     QueryBatch,
@@ -146,3 +147,25 @@ def test_slow_hybrid_scan_restarts_in_the_idle_long_threads(
     monkeypatch.setattr(os, "sched_getaffinity", lambda _: range(core_count))
     asyncio.run(run_search())
     assert shard_counts == expected_shard_counts
+
+
+def test_reads_that_wait_for_the_disk_hold_no_scan_thread(indexed_shards, monkeypatch):
+    is_released = threading.Event()
+
+    def read_slowly():
+        is_released.wait(60)
+        yield
+
+    async def run_search():
+        node = Node(indexed_shards, 0)
+        reads = [node.network.start_incoming_call(READ_ROWS, [], "site-00", 600) for _ in range(40)]
+        try:
+            node.check_reply(await asyncio.wait_for(node.start_search().future, 30))
+        finally:
+            for call in reads:
+                call.cancel()
+            is_released.set()
+
+    use_scan_threads(monkeypatch)
+    monkeypatch.setattr("tenbridge.node.search.service.read_live_rows", lambda *_: read_slowly())
+    asyncio.run(run_search())

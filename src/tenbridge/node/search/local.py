@@ -105,6 +105,8 @@ class LocalSearcher:
             else ScanExecutor(max(core_count // 2, 1))
             for cost_class in CostClass
         ]
+        # Reads by row may wait for the disk, and must then hold no scan thread.
+        self.row_executor = ScanExecutor(core_count, allows_late_start=False)
         self._reading_executors = [
             ScanExecutor(min(each.thread_count, MAX_READING_THREADS)) for each in self.executors
         ]

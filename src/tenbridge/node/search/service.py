@@ -201,7 +201,7 @@ class SearchService:
 
         job = Job(read_live_rows(self._shards, shard_rows), self._site_name, call.deadline, send_records)
         call.on_cancel = job.cancel
-        self._searcher.executors[CostClass.SHORT].submit_job(job)
+        self._searcher.row_executor.submit_job(job)
 
     def _find_newer_record(self, request: SiteRequest) -> Signed | None:
         """The gateway's site may have missed a change of the members, which keeps the active version."""
