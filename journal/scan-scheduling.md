@@ -40,7 +40,7 @@ short searches. One run each; the capacities were about 60 and 280 exchanges/s.
 | Short, 1,500/s | 180 | 269 | 230 | 5.5 |
 | Long, 250/s | 64 | 58 | 422 | 4.3 |
 
-For long searches, goodput did not improve here: the old executor does badly only if a scan can be suspended, and this stub cannot be.
+For long searches, goodput did not improve here, probably because this stub cannot be suspended, so the old executor ran it to its end too.
 But 42 searches per second had ended as `incomplete` at their deadline, and now 2 do.
 
 ## Costs
