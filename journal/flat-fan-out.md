@@ -40,6 +40,23 @@ at 1,600 queries/s from 748 to 996 (shared, one run each):
 
 The interval's fixed part went from 2 to 4 ms, since a batch's document fetch and audit block took half of the loop at two sites.
 
+## Result
+
+Idle, seed 11, three runs of 7 s. Both commits ran at the same time on separate cores.
+
+| Sites, queries/s | Commit | p50, ms | p99, ms | CPU ms per query | Queries per batch |
+|---|---|---|---|---|---|
+| 40, 250 | c6df0b5 | 48.6, 46.8, 49.6 | 63.5, 59.5, 63.3 | 2.10, 1.95, 2.16 | 3.5 |
+| 40, 250 | New | 46.7, 45.1, 46.8 | 62.9, 55.7, 57.7 | 2.15, 1.87, 2.06 | 3.0 |
+| 40, 500 | c6df0b5 | 56.1, 60.7, 58.4 | 74.5, 87.1, 77.1 | 1.34, 1.43, 1.48 | 10.4 |
+| 40, 500 | New | 49.4, 51.9, 50.1 | 96.5, 73.7, 70.0 | 1.41, 1.67, 1.47 | 6.1 |
+| 200, 250 | c6df0b5 | 85, 94, 89 | 150, 216, 138 | 2.44, 2.88, 2.69 | 14.0 |
+| 200, 250 | New | 86, 90, 88 | 116, 188, 160 | 2.79, 3.06, 2.82 | 11.1 |
+
+**The gain is small on an idle machine, where c6df0b5 also meets 50 and 65 ms at 250 queries/s.** The saving per batch is spent on smaller batches, so the CPU time per query
+did not fall. The goals at 500 queries/s and at 200 sites are missed. At 1,000 queries/s with 1,200 connections the new code was slower: p99 252 and 264 ms, against 96 in one run
+of c6df0b5. The limit of 16 searches per turn is the likely cause; that was not isolated.
+
 ## Messages
 
 They did not change. A tie still names its partner: an offset would let all distant sites share their bytes, but breaks when a gateway's list of a

@@ -41,6 +41,16 @@ One process with 40 stub sites. Cells are correct answers per second, their p99 
 
 The last row predates the handshake limit and the later savings.
 
+On an idle machine, one process with 40 stub sites served all of 1,000 queries/s with both commits. At 5,000, c6df0b5 answered 726 a second with a median of 4.7 s,
+and nearly every request was late or unanswered. The new code answered 576 and 454 with a p99 of 613 and 581 ms, refused the rest with a p99 of 221 and 204 ms, and was never late.
+
+## The deadline check
+
+**Proved:** the late burst needs both the burst's own work and a shortage of CPU, and its time passes in the gateway's turns, not at the sites.
+**Not proved:** that the check now passes on starved cores. Seed 26 with three gateway processes passed on 4132a8cc (2 of 111 late; before, 19 of 95). But at load averages of 50 to 80 on
+32 cores, with each cluster confined to four, the check failed on 74393255 (59 of 261), 871efddb (62 of 97) and cb2c5159 (one search), each time in one burst. In the second, a burst that needs
+under a second of CPU took 5 s, and the recording client stalled too. The last change, which expects a burst's lag to return at its deadline, was tried only at a load of 70 (24 of 113 late), so its gain is unknown.
+
 ## What failed
 
 - A limit of four accepts per turn. A client connects first and sends its hello later, so handshakes still piled up: the other client waited 1 s.
