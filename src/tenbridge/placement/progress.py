@@ -14,15 +14,17 @@ from tenbridge.protocol.placement import (
 # The share of a move's duration that precedes each stage, and that the stage takes (journal/placement.md).
 _STAGE_SHARES: dict[MoveStage, tuple[float, float]] = {
     "waiting": (0.0, 0.0),
-    "documents": (0.0, 0.3),
-    "vectors": (0.3, 0.3),
-    "terms": (0.6, 0.15),
-    "segments": (0.75, 0.2),
+    "documents": (0.0, 0.5),
+    "vectors": (0.5, 0.2),
+    "terms": (0.7, 0.1),
+    "segments": (0.8, 0.15),
     "models": (0.95, 0.0),
     "ready": (0.95, 0.0),
 }
 # The former nodes still have to restart, and to delete their files.
 _MAX_RUNNING_FRACTION = 0.99
+# Below this, the elapsed time is mostly the new node's restart.
+_MIN_ESTIMATED_FRACTION = 0.05
 
 
 def describe_placement(
@@ -43,7 +45,7 @@ def describe_placement(
     elif placement.is_moving:
         pending_count = sum(1 - move.fraction for move in moves)
         fraction = min(1 - pending_count / max(placement.move_count, len(moves), 1), _MAX_RUNNING_FRACTION)
-        if fraction > 0:
+        if fraction >= _MIN_ESTIMATED_FRACTION:
             remaining_s = max(now - placement.start_time, 0) * (1 - fraction) / fraction
     return PlacementStatus(
         revision=placement.revision,

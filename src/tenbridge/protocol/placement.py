@@ -154,7 +154,7 @@ class ReplicaMove(Struct, frozen=True):
 
 
 class PlacementStatus(Struct, frozen=True, kw_only=True):
-    """`estimated_remaining_s` is null before any progress. `blockers` says in words what the moves await."""
+    """`estimated_remaining_s` is null at first. `blockers` says in words what the moves await."""
 
     revision: int
     nodes: tuple[PlacedNode, ...]

@@ -128,6 +128,8 @@ class ErasureService:
         except ValueError as error:
             logger.warning("erasing everything again, because %s is corrupt: %s", self._path, error)
             state = _ErasureState(time.time() - self._interval_s)
+        # A shard that has moved away starts without a mark if it returns.
+        state.marks = {shard: mark for shard, mark in state.marks.items() if shard in self._shards.replicas}
         # This precedes any copy from a peer, which could get the name of a lost database and pass its mark.
         for shard, replica in self._shards.replicas.items():
             if (mark := state.marks.get(shard)) is not None and not mark.covers_database(replica):
