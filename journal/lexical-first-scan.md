@@ -18,7 +18,7 @@ ms on a busy Zen 5 virtual machine. Runs differ by up to 1.5 times, so compare w
 4. Two estimates may spend half of the misses that `recall_target` allows. The first vector search has 1/32 of the effort, and
    is completed if hits depend on it, or could with a slightly higher inner product. The last candidates stay unscored if an exponential tail, fitted to the inner products
    just scored, predicts few hits among them. That tail must also explain the dense bound, which guards against a topic with
-   better vectors and fewer terms than the sample.
+   better vectors and fewer terms than the sample. This second estimate was [removed](#the-estimate-of-the-last-candidates-was-removed) after the measurements below.
 
 ## Gains
 
@@ -80,6 +80,27 @@ of 1,000 queries at 10M, as latency / CPU:
 | Notes | 12.4 / 12.4 | 6.9 / 12.8 | 4.3 / 15.1 | 2.9 / 17.4 |
 
 Threads inside the kernel would share the k-th score, but half of these queries' time is one vector search, which shards divide too.
+
+## The estimate of the last candidates was removed
+
+A comparison of a cluster with a brute-force model had a mean recall of 0.999, but one query repeatedly reached only 0.61 to 0.8, for k from about 250 to 650.
+About 200 documents equalled that query. They had an inner product of 1, and a lower BM25 than the scored candidates, whose inner products were about 0.3.
+The tail allowed for one such row, so they stayed unscored. With 200 equal vectors in the last rows of a constructed index, recall was 0.23.
+Recently loaded template letters have that form.
+
+| Option | Result |
+|---|---|
+| Use the estimate only after a vector search | 5 of 50 values of k still missed rows, instead of 19; the lowest recall was 0.74 |
+| **Score every candidate** | None did. `benchmarks/alternatives/hybrid_kernel/unscored-candidates.patch` restores the estimate. |
+
+| Mean CPU ms at 10M, with and without the estimate | Synthetic | Notes | Text |
+|---|---|---|---|
+| Short queries | 0.60, 0.65 | 1.52, 1.69 | 1.42, 1.50 |
+| Long queries | 1.33, 1.45 | 7.8, 8.4 | 3.9, 5.9 |
+| Only frequent words | 1.17, 1.67 | 2.78, 2.92 | 3.74, 4.29 |
+| Absent words, which the change cannot affect | 0.85, 1.09 | 2.46, 2.44 | 7.20, 8.15 |
+
+These are single concurrent runs on a busy machine, and the last row shows their noise. The alternated row "Score every candidate" above is more exact: 0% to 9% for the mix, and 33% for long text queries.
 
 ## Distance to the roofline
 

@@ -161,6 +161,30 @@ def test_estimates_keep_a_topic_with_better_vectors_and_fewer_terms(tmp_path, to
         assert len(recalls) == topic_count * limit and np.mean(recalls) >= 0.95
 
 
+@pytest.mark.parametrize("filler_count", [5, 10, 20])
+def test_last_rows_with_equal_vectors_and_a_lower_lexical_score_are_found(tmp_path, filler_count):
+    """The inner products of the candidates with better lexical scores do not predict these rows."""
+    row_count, dimension, limit = 40_000, 64, 200
+    vectors = normalize_rows(np.random.default_rng(1).standard_normal((row_count, dimension)))
+    query = vectors[-1].astype(np.float32)
+    texts = [f"payment {'x ' * (row % 60)}" for row in range(row_count)]
+    vectors[-limit:], texts[-limit:] = query, [f"payment {'x ' * filler_count}"] * limit
+    index = VersionIndex(tmp_path, dimension, [0], 0.95)
+    snapshots = {0: create_snapshot(0, np.ones(row_count, bool))}
+    index.append_vectors(0, 0, vectors.astype(np.float16))
+    job = index.plan_job(snapshots)
+    run_index_job(job, vectors[1:100].astype(np.float32))
+    index.install_job(job)
+    # As in a large index, a vector search costs more than the candidates.
+    scan, model = index.prepare_scan(snapshots, False)._replace(seconds_per_query=1.0), LexicalModel(4)
+    assert scan.segments and scan.miss_share
+    postings = build_postings(texts, 0, row_count)
+    lexical = LexicalSearch(((postings,),), (model.parse_query("payment").content,), (10,))
+    (hits,) = select_detailed_hits([scan.search(query.data, (limit,), lexical)], (limit,))
+    scores = np.sort(vectors @ query + model.score_texts(["payment"], texts)[0])[::-1]
+    np.testing.assert_allclose([hit[2] for hit in hits], scores[:limit], atol=2e-3)
+
+
 @pytest.mark.parametrize(
     "create_damage", [bytes, lambda size: b"\xff" * size, np.random.default_rng(1).bytes]
 )

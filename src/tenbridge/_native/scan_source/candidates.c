@@ -85,13 +85,6 @@ static void complete_group(const QueryTerms *terms, Ranking *ranking, Group *gro
     group->count = 0;
 }
 
-static inline void add_sample(CandidateQueue *queue, float score) {
-    size_t index = queue->sample_count < TAIL_SIZE ? queue->sample_count : TAIL_SIZE - 1;
-    if (queue->sample_count++ >= TAIL_SIZE && score <= queue->tail_scores[index]) return;
-    for (; index && queue->tail_scores[index - 1] < score; index--) queue->tail_scores[index] = queue->tail_scores[index - 1];
-    queue->tail_scores[index] = score;
-}
-
 static void score_group(CandidateQueue *queue, Group *group, const RowBatch *batch) {
     for (size_t first = 0; first < group->count; first += CHECKSUM_LANE_COUNT) {
         VerifiedVectors verified;
@@ -99,7 +92,6 @@ static void score_group(CandidateQueue *queue, Group *group, const RowBatch *bat
         kernels->score_vectors(queue->ranking->query, verified.vectors, verified.count, batch->shards[0]->dimension,
                                group->dense_scores + first);
     }
-    for (size_t i = 0; i < group->count; i++) add_sample(queue, group->dense_scores[i]);
     queue->scored_count += group->count;
     complete_group(queue->terms, queue->ranking, group);
 }
@@ -145,37 +137,4 @@ void score_dense_hits(const QueryTerms *terms, const Ranking *dense, Ranking *ra
         if (group.count == GROUP_SIZE) complete_group(terms, ranking, &group);
     }
     complete_group(terms, ranking, &group);
-}
-
-/* Estimate of the remaining hits */
-
-/* Returns the rise in the inner product over which the share of candidates that reach it falls by a factor of e. The
- * sample can lack a topic that matches fewer terms but has better vectors. So the tail must also account for the hits
- * at `dense_bound` that were candidates, plus one. */
-static float estimate_tail_scale(const CandidateQueue *queue, float dense_bound, size_t candidate_count) {
-    const Ranking *ranking = queue->ranking;
-    float last_score = queue->tail_scores[TAIL_SIZE - 1], scale = 1e-6f, high_count = 1;
-    for (size_t i = 0; i < TAIL_SIZE - 1; i++) scale += (queue->tail_scores[i] - last_score) / (TAIL_SIZE - 1);
-    for (const Hit *hit = ranking->hits; hit < ranking->hits + ranking->count; hit++)
-        high_count += hit->dense_score >= dense_bound && hit->score - hit->dense_score >= ranking->threshold - dense_bound;
-    float tail_count = (float)TAIL_SIZE / queue->sample_count * (candidate_count + queue->scored_count);
-    return select_maximum(scale, (dense_bound - last_score) / select_maximum(logf(tail_count / high_count), 1));
-}
-
-/* The inner products are assumed to have an exponential tail. The sample matches more terms than the remaining
- * candidates, so its inner products tend to be higher than theirs. */
-size_t count_needed_candidates(const CandidateQueue *queue, float dense_bound, float miss_share) {
-    size_t count = count_candidates(queue, dense_bound);
-    if (!count || !miss_share || queue->sample_count < 2 * TAIL_SIZE || queue->ranking->threshold == -INFINITY) return count;
-    float scale = estimate_tail_scale(queue, dense_bound, count), tail_share = (float)TAIL_SIZE / queue->sample_count;
-    float miss_count = miss_share * queue->ranking->limit;
-    float required_score = queue->ranking->threshold - queue->tail_scores[TAIL_SIZE - 1];
-    for (int bucket = find_min_bucket(queue, dense_bound); bucket <= queue->top_bucket; bucket++) {
-        if (!queue->sizes[bucket]) continue;
-        float shortfall = required_score - ((bucket + 1) << BUCKET_SHIFT) * queue->terms->score_step;
-        miss_count -= queue->sizes[bucket] * select_minimum(tail_share * expf(-shortfall / scale), 1);
-        if (miss_count < 0) break;
-        count -= queue->sizes[bucket];
-    }
-    return count;
 }

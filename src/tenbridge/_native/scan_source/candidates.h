@@ -7,7 +7,7 @@
 #include "row_chunk.h"
 
 /* A bucket is a range of upper bounds of the lexical score. */
-enum { BUCKET_SHIFT = 7, SCORE_BUCKET_COUNT = (UINT16_MAX >> BUCKET_SHIFT) + 1, TAIL_SIZE = 8 };
+enum { BUCKET_SHIFT = 7, SCORE_BUCKET_COUNT = (UINT16_MAX >> BUCKET_SHIFT) + 1 };
 
 typedef struct {
     const QueryTerms *terms;
@@ -16,9 +16,6 @@ typedef struct {
     uint32_t heads[SCORE_BUCKET_COUNT], sizes[SCORE_BUCKET_COUNT];
     int top_bucket;
     size_t scored_count;
-    /* The best inner products, in descending order, of the `sample_count` candidates that were scored last. */
-    float tail_scores[TAIL_SIZE];
-    size_t sample_count;
 } CandidateQueue;
 
 void clear_queue(CandidateQueue *queue);
@@ -31,10 +28,6 @@ size_t count_candidates(const CandidateQueue *queue, float dense_score);
 
 /* Dequeues up to `max_count` of those, and offers them to the ranking. */
 void score_candidates(CandidateQueue *queue, float dense_score, size_t max_count);
-
-/* Returns how many of those that could be hits with `dense_bound` must be scored, so that the others are expected to
- * hold at most `miss_share` of the hits. */
-size_t count_needed_candidates(const CandidateQueue *queue, float dense_bound, float miss_share);
 
 /* Offers the hits of a vector search to `ranking`, with their hybrid scores. */
 void score_dense_hits(const QueryTerms *terms, const Ranking *dense, Ranking *ranking);

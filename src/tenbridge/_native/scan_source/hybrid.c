@@ -7,8 +7,8 @@
  * `dense_bound` starts as the product of the norms. The vector search runs only if a row without terms could be a
  * hit, or once a lower bound would have saved more than it costs. Its hits are scored, and the last is the new bound.
  *
- * With a `miss_share`, two estimates trade recall for time (journal/lexical-first-scan.md): the first vector search is
- * partial, and the last candidates stay unscored if they are expected to hold few hits.
+ * With a `miss_share`, the first vector search is partial, which trades recall for time
+ * (journal/lexical-first-scan.md).
  */
 #define _DEFAULT_SOURCE
 #include "hybrid.h"
@@ -23,8 +23,8 @@ enum {
     MAX_CHUNK_ROWS = 1 << 19,
     MAX_QUEUE_BYTES = 32 << 20,
     MAX_IDLE_QUEUE_BYTES = 4 << 20,
-    /* The remaining hits are estimated again after each round of candidates. */
-    MIN_ROUND_SIZE = 4 * TAIL_SIZE,
+    /* A vector search is considered again after each round of candidates. */
+    MIN_ROUND_SIZE = 32,
     MAX_ROUND_SIZE = 1 << 12,
     DENSE_LIMIT_GROWTH = 4,
     CALIBRATED_LIMIT = 10,
@@ -200,8 +200,8 @@ static float estimate_saved_share(const Search *search) {
 static bool lower_costly_bound(Search *search) {
     DensePlan plan = plan_dense_search(search, false);
     float max_count = (plan.cost - search->avoidable_cost) / search->vector_cost;
-    if (search->dense_limit == MAX_LIMIT || count_candidates(search->queue, search->dense_bound) <= max_count) return false;
-    float count = count_needed_candidates(search->queue, search->dense_bound, search->index->miss_share);
+    size_t count = count_candidates(search->queue, search->dense_bound);
+    if (search->dense_limit == MAX_LIMIT || count <= max_count) return false;
     if (count * estimate_saved_share(search) <= max_count) return false;
     run_dense_search(search, plan);
     return true;
@@ -339,16 +339,16 @@ static void scan_part(Search *search, size_t part_index) {
 static void score_remaining_rows(Search *search) {
     CandidateQueue *queue = search->queue;
     size_t scored_count = 0;
-    queue->sample_count = 0, search->avoidable_cost = 0;
+    search->avoidable_cost = 0;
     while (check_progress(search, 0)) {
-        size_t count = count_needed_candidates(queue, search->dense_bound, search->index->miss_share);
+        size_t count = count_candidates(queue, search->dense_bound);
         if ((!count || scored_count) && requires_dense_search(search)) {
             run_dense_search(search, plan_dense_search(search, true));
         } else if (!count) {
             return;
         } else if (!scored_count || !lower_costly_bound(search)) {
             size_t size = clamp_value(select_maximum(2 * scored_count, search->ranking->limit), MIN_ROUND_SIZE, MAX_ROUND_SIZE);
-            if (count >= size) count = size, queue->sample_count = 0;
+            if (count > size) count = size;
             score_candidates(queue, search->dense_bound, count);
             scored_count += count;
         }
@@ -381,7 +381,7 @@ SearchStatus rank_hybrid(const HybridIndex *index, const LexicalQuery *query, Ra
     terms->parts = index->parts, terms->part_count = index->part_count, terms->lists = (PostingList *)workspace->lists.data;
     prepare_terms(terms, query);
     search.chunk->level_step = terms->level_step;
-    queue->terms = terms, queue->ranking = ranking, queue->scored_count = queue->sample_count = 0;
+    queue->terms = terms, queue->ranking = ranking, queue->scored_count = 0;
     clear_queue(queue);
     for (size_t part = 0; part < index->part_count; part++) scan_part(&search, part);
     score_remaining_rows(&search);
