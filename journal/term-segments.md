@@ -100,3 +100,12 @@ extrapolated. An erasure rewrites that segment for one deleted row.
 
 **Wrong guesses.** A fixed R of 32 looked cheap until the sum showed 33 rewrites of the largest segment, which would have doubled the CPU of a load. The first test of damaged blocks
 passed without reaching the dictionary, which in its small file lay in the resident page.
+
+## Independent check
+
+Two sites with 162,000 generated documents answered about 11,000 random searches, which were compared with a brute-force model. They combined terms, phrases, identifiers, filters,
+grouping, both rankings and `exact`, for k from 1 to 1,000. Three of the four runs had puts, deletes and private flags. No hit failed its conditions or had a wrong score, no list was too short, and
+no exact search missed a hit. The check found [one gap in recall](lexical-first-scan.md#the-estimate-of-the-last-candidates-was-removed). After its fix, hybrid recall was at least 0.996 for every k and kind of search.
+
+A site with 600,000 documents was stopped under c6df0b5 and started with this format. For about 15 s it answered dense searches, and the others listed it as `incomplete`. Every answer
+equalled the exact one of c6df0b5. Its vector segments were reused, and a round then committed.
