@@ -23,7 +23,7 @@ the others have been silent for 300 ms, and leases and complete vectors decide w
 
 ## Measurements
 
-`python -m benchmarks.catch_up DIRECTORY`: one site of three nodes and 400,000 documents, 500 searches/s with
+`benchmarks.catch_up`, since [replaced](restarts-under-load.md): one site of three nodes and 400,000 documents, 500 searches/s with
 `timeout_ms=250`. Everything ran on three cores of a 32-core machine with a load average of 30 to 51. Each line is one
 run in which an empty node replaces the first; its duration includes 3 s of downtime and 3 s after the recovery.
 
