@@ -148,7 +148,7 @@ not measured again.
 ## Peers
 
 Fast-scan with √n lists needed 151 probes for the native index's recall of 0.999, most of a shard's lists, so equal
-recall favours the native index. [index.md](../docs/index.md#peers) therefore also has that peer at 0.972. Tuning HNSW
+recall favours the native index. [The table](earlier-index-measurements.md#peers) therefore also has that peer at 0.972. Tuning HNSW
 to 0.999 was stopped after six minutes.
 
 At 30M rows in a tmpfs (seed 4), native / peer ms per query in three alternations:

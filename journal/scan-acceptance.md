@@ -1,0 +1,74 @@
+# The cost of the hybrid scan, against its targets
+
+The changes are in [lexical-first-scan.md](lexical-first-scan.md), which has the roofline, [term-segments.md](term-segments.md), [omitted-terms.md](omitted-terms.md) and
+[probing-by-list-count.md](probing-by-list-count.md). This entry measures them together: commit edbadf01 against c6df0b5, with corpus seed 7 and query seed 11.
+Tuning used seeds 1 and 2. The real text's passages are the same under every seed.
+
+`benchmarks.index.scan` alternates the builds every ten queries, on a Zen 5 virtual machine with a load of 40 to 70. Each build's recall is against its own exact search,
+because new versions omit very frequent words. Ratios are of three runs.
+
+| | Required, goal | Synthetic | Text | Notes |
+|---|---|---|---|---|
+| Mix at 10M, mean ms | | 7.09 to 0.82 | 21.0 to 2.05 | 60.3 to 1.99 |
+| Ratio | 5, 10 | 8.7, 8.7, 8.3 | 10.2, 10.2, 10.3 | 28, 31, 30 |
+| Slowest of the mix, ms | | 465 to 6.5 | 72 to 19 | 614 to 19 |
+| Ratio for long queries | 2, 4 on text | 2.7, 2.8, 2.8 | 6.2, 6.1, 6.1 | 9.0, 9.3, 9.6 |
+| Ratio for short queries | | 5.2, 5.1, 4.8 | 11.5, 11.5, 11.6 | 39, 42, 41 |
+| Ratio for absent words | | 1.3 to 1.4 | 1.2 to 1.3 | 1.5 |
+| Peers at equal recall, at 3M | 2, 4 | 14, 10, 14 | 6.0, 5.7, 5.8 | 13, 11, 10 |
+| Peers at recall 0.95, at 3M | | 3.8, 2.9, 3.9 | 4.3, 4.0, 4.2 | 8.8, 9.0, 8.7 |
+| Recall of the mix; of the worst of 17 to 21 kinds | 0.95 | 0.9987; 0.980 | 0.9997; 0.978 | 0.9983; 0.972 |
+| Bytes per row | +10%, -25% | -5% | +4% | -3% |
+| Build CPU of terms and segments, one run | +10%, -25% | -24% | -14% | -16% |
+
+Half of the synthetic mix's old cost was its 25 identifier queries. The new bytes count the resident end of a term segment twice, by 20 to 60. An earlier series, of commit 3728e073,
+gave 8.9, 8.7, 8.7 / 10.3, 10.0, 10.4 / 30, 28, 30; the peers, the builds and the next table are of that commit. The peers ran at 3M for lack of time, and on notes' short queries they reached
+only 0.962. Dense ranking is up to 24% slower on the synthetic corpus. nDCG@10 was measured for the omitted words only; the estimates miss under 0.2% of the mix's hits.
+
+## Before the first round, and the frozen backbone
+
+| Mean ms of the mix, c6df0b5 to new | Synthetic | Text | Notes |
+|---|---|---|---|
+| 1M, the first model (corpus seed 1) | 6.27 to 1.05 | 4.57 to 0.73 | 7.92 to 0.92 |
+| 1M, trained (a separate run) | 1.32 to 0.22 | 2.87 to 0.54 | 7.03 to 0.49 |
+| 260,000, frozen MiniLM at weight 1 | | 2.40 to 1.26 | |
+
+A scan under the first model now costs less than one under a trained model did. **It still costs 1.4 to 4.8 times a trained one:** without statistics every word has the same weight,
+and scores must compare across sites, so a site cannot use its own. Starting the first round earlier was not built. Sites report their counts to one digit, so a long load
+should already count as ended between two steps.
+
+MiniLM gains only 1.9 times, and nothing for frequent words or k=1,000: at weight 1, the inner product decides more of the order. Its lowest recall was 0.973.
+It encoded 54 documents/s per core, which limited the size.
+
+## Why the running system cost more than the scan
+
+A site of 1.5M synthetic documents with three replicas and writes, on four saturated cores. The isolated rows ran on the nodes' own files. The running row is the profile's share of the
+native scan, with `memmove` and thread-local storage for c6df0b5. One run each, in ms per query.
+
+| | c6df0b5, 100 queries/s | Before the estimates of the hybrid kernel, 200 queries/s |
+|---|---|---|
+| A tight loop on one replica | 2.0 | 0.8 |
+| Three replicas in turn, with pauses of 10 ms | 2.7 | 1.1 |
+| Times the scans per query: hedges, and the driver's checks of writes | 3.4 (1.27) | 1.2 (1.12) |
+| Running | 4.5 | 1.2 |
+
+Cold caches cost 1.35 times, and repeated scans 1.27 times. A further 1.3 times of c6df0b5 stays unexplained, and the new scan does not show it. Wrong guess: small pages. Nearly all mapped files had huge ones.
+The nodes' other 4.4 ms were Python (2.1), the kernel (1.2) and RocksDB (0.4), so at this size the scan is no longer the main cost.
+
+## The 30M site
+
+**The target, a p99.9 of 50 ms at 3,000 queries/s, is missed.** Commit 92796468, `--profile site --seed 7 --nodes-per-site 6 --no-migration`, three replicas and four gateway processes,
+on a 32-core EPYC machine without AVX-512 and without stolen time. Its disk held the 43 GB of documents, and a tmpfs with huge pages the 60 GB of indexes. One run of 30 s each:
+
+| Queries/s, stalls | Misses | p50, ms | Cores of nodes, gateways | Repeated shard scans | Recall@10 |
+|---|---|---|---|---|---|
+| 1,500, both | 28% | 388 | 10.4, 2.6 | 21% | 0.9995 |
+| 1,500, none | 20% | 426 | 10.7, 2.6 | 11% | 0.9985 |
+| 3,000, both | 80% | | 10.9, 3.4 | 31% | 0.9995 |
+| 3,000, none | 84% | | 10.9, 3.5 | 34% | 1.0 |
+
+The nodes used the same CPU at both rates while half of the machine was idle, so CPU was not the limit. The run recorded too little to say what was. Candidates: document reads from disk, since
+documents, indexes and heaps needed 117 of 128 GiB; hedges that continue in a standing queue; and four gateway processes near saturation in bursts. Even without that limit, 7.1 ms per query in the nodes
+would need 21 cores at 3,000 queries/s, and twice that in a burst. Of it, the scan was 57%, mostly sparse postings (`collect_matches` 19%, `refine_matches` 14%), the kernel 20%, Python 12% and RocksDB 5%.
+
+The load ran at 54,000 documents/s. The segments' merges had not ended 12 minutes later, and a restart repeated them for about 7 more, which cost the first run.
