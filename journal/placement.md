@@ -24,3 +24,35 @@ Each shard's log also stores the placement that set its members. Otherwise a new
 - **A resize ended too early.** The model test counted 13 restarts where 12 were due: the previous resize had ended with its last restart only planned. A node now `is_restarting` until it serves again and has deleted its files.
 - **Moves starved an erasure.** In the first fault run one took 112 s. A node forgets its receipt when it restarts, and some node always did. No node with shards now restarts while an administrator waits for a receipt, unless a node with data is absent, so that none can come.
 - **`backup install` failed on a spare,** which has no shard directory to rename.
+- **A node never finished stopping.** It learned during its start that its shards had moved, and stopped at once. A periodic task saw its cancellation as an ordinary error, probably through `asyncio.wait_for`, and continued. A closed `TaskSet` now ends such loops. SIGTERM had the same race.
+- **A copy's dead rows could outlast the erasure deadline,** by getting a second interval at the new node. The first fix erased them as soon as the database arrived. That made the node refuse its peers' segments, which hold those rows: 68 and 69 s per repair. Erasing after the move gave 21, 78 and 23 s. The slow run's node had held the shards before; with its old marks dropped, no later repair refused a segment.
+
+## Measurements
+
+`python -m benchmarks.moves`, with searches from a second site and 20 puts/s that are not retried. All processes shared four cores of a machine with a load of 30 to 80, so latencies say little. The release cannot move replicas.
+
+| Documents, searches/s | Move | Seconds | Failed searches | Slowest put |
+|---|---|---|---|---|
+| 187,000, 50; before segments were copied | Repair; 3 to 6, 12, 6, 3 | 11; 27, 27, 33, 31 | 0 of 7,891 | 2.5 s |
+| 750,000, 100 | Repair | 56, 21, 18 | 0 of 14,250 | 0.3 s |
+| | 3 to 6 | 64 before the marks were dropped, then 37 | 0 of 10,569 | 0.4 s |
+| | 6 to 3 | 89 | 0 of 8,959 | 2.0 s |
+| | 12 to 6 | 134 | 0 of 13,634 | 2.8 s |
+| | 6 to 12 | 57, 36 | **1,778 of 6,391, and 200 of 3,934** | **140 failed, of which 139 timed out;** 3.2 s |
+
+Twelve nodes need four calls per search, and already had a median of 32 ms on these cores without a move. In the worse run a restart took 9 s instead of 2. So CPU is the likely cause, but no run with enough cores has confirmed that,
+and the timeouts of the puts were not traced. The repair of 56 s copied its first segment, and then built for 36 s; that segment probably lacked the shards that its source had just gained.
+
+**Limits.** A node holds 0.93 GB: 0.35 of documents, 0.23 of vectors and segments, and 0.35 of terms. At the disk's 500 MB/s that takes 1.9 s, and the 0.58 GB that are copied would take 0.5 s at 10 Gbit/s. A repair takes ten times the disk's limit: 10 s for
+the databases, 4 to 6 s for vectors, and 3 s for terms and segments. The copies are paced by the background budget, and shared their cores with the searches. Five million documents have not been measured.
+
+**The estimate** extrapolates from the stages' shares of these repairs. At half time it was 21 and 25 s for moves of 21 and 18 s, and 80 s for one of 134 s: a segment build reports no progress.
+
+## Fault runs
+
+`python -m tests.faults run --spares N` resizes every site every few seconds, and repairs after 4 s, under the unchanged checkers. Both runs had three sites on four cores, with partitions.
+
+| Run | Resizes, moved replicas | Result |
+|---|---|---|
+| Seed 11, 120 s, 6 nodes per site | 35, 36 | The starved erasure, and 57 violations of search deadlines at an overloaded machine. It was not repeated. |
+| Seed 12, 150 s, 5 nodes per site, half the clients; with empty, old and full disks | 57, 33 | No violation, through 9 cutovers |
