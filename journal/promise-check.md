@@ -609,8 +609,66 @@ Two more runs, on 2d181a6, shared the machine with each other. Neither was repea
 | `--seed 27 --duration 480 --min-cutovers 5 --sites 5 --nodes-per-site 3 --shards 2 --writers 2 --min-coverage 0.8` | 92 | 36 | **Failed `deadlines`:** 82 of 446. Of those, 79 were three bursts with `timeout_ms=300`, up to about 60 ms late. |
 | `--seed 19 --duration 300 --min-cutovers 5 --sites 16 --nodes-per-site 3 --shards 2 --documents 1000 --writers 1 --searchers 1 --large-k --full-recall` | 46 | 23 | Passed; 3 of 538 were late. |
 
+## Demotions, moves and the rewritten search path
+
+A checker that had not read the implementation listed these promises, from the brief and the manual. P1 to P10 are those of `docs/guarantees.md`.
+
+| Promise | Checked by |
+|---|---|
+| P1 to P10, ranking, filters, policies, access requests and deadlines, also during demotions and moves | `tests.faults run` |
+| A delete or private flag that is acknowledged during a demotion or move is never served afterwards | Both `run` and every scenario below |
+| Killing any process at any step of a move loses nothing, and the move ends | `moves` |
+| A removed node that returns changes nothing, also with an old disk | `removed`, `quorum` |
+| With one node dead for a minute, another's crash costs at most 15 s | `dead` |
+| An answered search has its record at the gateway and at each other site that answered, after SIGKILL | Every scenario; `audit` has three processes per gateway |
+| After a receipt no node holds the text, including a former holder that was killed, paused or cut off | `moves`, `removed` |
+| Retried writes succeed through a resize | Every write is repeated until it is acknowledged |
+
+### Runs of `tests.faults run`
+
+The seeds were fixed in advance, and no run was repeated. `docs/guarantees.md` has the options. Runs on 32 cores were not pinned, and shared them with other work.
+
+| Seed | Kind | Commit | Cores | Load average | Scores checked | Waiting searches late | Result |
+|---|---|---|---|---|---|---|---|
+| 802 | Spares | 871efddb | 4 | 32 to 79 | 177,372 | 62 of 97 | **Failed `deadlines`** |
+| 803 | Spares, demotions | cb2c5159 | 4 | 53 to 83 | 225,552 | 4 of 57 | **Failed `confirmations` and `deadlines`** |
+| 801 | Demotions | c19bdcc1 | 32 | 25 to 59 | 391,475 | 0 of 51 | Passed |
+| 805 | Plain | c19bdcc1 | 32 | 24 to 80 | 368,168 | 0 of 51 | Passed |
+| 804 | Three gateway processes | edbadf01 | 32 | 37 to 85 | 343,214 | 2 of 154 | Passed |
+| 806 | Spares | edbadf01 | 32 | 26 to 84 | 313,254 | 6 of 410 | Passed |
+| 807 | Spares, demotions, slow disks | c532a0bf | 32 | 22 to 43 | 311,351 | 0 of 6 | Passed |
+
+The two failed runs shared their four cores with unit tests, which was a mistake of the check. The later runs had more cores, so they show no fix.
+
+- **Seed 802.** In one burst of 700 searches, 53 had no answer after 3 to 5 s, and `took_ms` reached 1,774. The client recorded no other response for 1.5 s
+  either, so a lack of CPU is the likely cause. Nothing was changed.
+- **Seed 803.** 37 of 678 searches filtered to reachable sites failed, against a limit of 5%. A site was killed during a build, whose version then became active.
+  After its restart the site was `version_not_ready` for 38 s, with about a third of its vectors missing: no node embedded a row for 17 s, and two for 35 s.
+  Their workers were in the idle scheduling class. Since dfa03687, a worker that embeds rows of the active version leaves it. That was not tested on saturated cores.
+  One search of a burst also had no answer after 2.5 s.
+
+### Scenarios with a separate client
+
+A separate script, which is not in the repository, used three sites of two shards, 4,000 documents each, and a round every 15 s. Each document had one writer, and each delete or private put
+was followed at once by a get, an own search and a foreign one. Its checker reported each of seven errors that were planted in a history or its audit logs.
+
+| Seed | Scenario | Commit | Cores | Load average | Deletes and private puts | Searches answered | Audit records | Receipts |
+|---|---|---|---|---|---|---|---|---|
+| 811 | `removed`: 9 returns of one or two removed nodes, with old or unchanged disks | 3728e073 | 4 | 38 to 61 | 1,959 | 7,835 of 8,051 | 22,504 | 3 |
+| 812 | `moves`: 30 kills of nodes, gateways or whole sites | cb2c5159 | 4 | 60 to 72 | 1,888 | 8,031 of 8,645 | 22,669 | 9 |
+| 813 | `dead`: a node killed, paused or cut off for 60 s, then each other one crashes | cb2c5159 | 4 | 56 to 83 | 1,204 | 5,230 of 5,231 | 14,499 | |
+| 815 | `audit`: 16 kills | cb1ab77b | 4 | 56 to 78 | 793 | 6,636 of 7,801 | 17,777 | |
+| 814 | `quorum`: 6 returns of all three former replicas, with old disks | c19bdcc1 | 4 | 53 to 69 | 1,476 | 5,956 of 6,022 | 17,817 | |
+| 816 | `moves`: 36 kills | 9461c1c3 | 32 | 22 to 42 | 1,385 | 5,862 of 6,119 | 17,233 | 12 |
+
+None had a violation. After each return, the serving nodes were paused for 7 s, while a gateway started with an empty disk.
+The six crashes of `dead` stopped searches for 4.5 to 11.4 s, and writes for 6.8 to 13.8 s, including the start of the process.
+
+The kills met the stages `waiting`, `documents`, `vectors`, `segments` and `ready`, and the removal of former replicas, but never `terms` or `models`.
+The data was on tmpfs, so nothing tested an fsync. The share of searches that succeed in a resize without faults was not measured.
+
 ## Not covered
 
 Drifting or frozen clocks on real processes (only steps were injected), network traffic for P9, and corpora beyond
 30,000 documents per site. Backups, quotas, tokens, `trace`, `send_terms`, the scaling of gateway processes with load, the limits on responses, reads and access requests, erased vectors
-and the completeness of audit logs have only their own tests.
+and audit records other than those of searches have only their own tests.

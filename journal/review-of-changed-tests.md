@@ -37,14 +37,14 @@ to exit in the idle class and 2.0 s in the batch class (one run each). The worke
 
 ## The rewrites of the search path, the term index and replication
 
-Every removed or changed line of `git diff 2d181a6 3728e073 -- tests` was read, without the implementation. Where a limit had become weaker, the former one was run against the new code.
+Every removed or changed line of `git diff 2d181a6 9461c1c3 -- tests` was read, without the implementation. Where a limit had become weaker, the former one was run against the new code.
 
 | Test | Change | Result |
 |---|---|---|
 | `check_durability` of the shard log simulator | Any later configuration's majority sufficed, for every entry | **Restored:** only for a barrier, which a deposed leader acknowledges by timeout |
 | The simulator's barrier acknowledgements | Only those in `_applied_barriers` are recorded | As strict. In the seeded runs, all 1,410 others were the leader's own barriers. |
 | `test_foreign_search_gets_no_hits_if_its_audit_write_fails` | The log failed before the search, no longer during it | **Restored:** it fails during the flush |
-| `test_short_job_overtakes_long_ones_of_the_same_site` | 5 long jobs instead of 20 | **Restored** |
+| `test_short_job_overtakes_long_ones_of_the_same_site` | 5 long jobs instead of 20 | **Restored.** The smaller count hid a slowdown: behind 20 jobs of its own user and site, the job waits 3.7 to 4.3 s, and waited 0.06 s before. Another user's job does not wait. |
 | `test_scan_reads_the_required_number_of_best_lists` | Twice the tolerance | **Restored** |
 | `test_segment_is_built_again_after_a_read_finds_damage` | A rare word instead of a frequent one | **Restored:** both are tested. The whole file after its first block is now zeroed, instead of half. |
 | `test_damaged_postings_never_give_a_dead_row` | Spares a trailer of 32 bytes instead of a header of 16 | The format changed, and a damaged trailer is refused. **Added** a test of each of its bytes. |
@@ -56,4 +56,5 @@ Every removed or changed line of `git diff 2d181a6 3728e073 -- tests` was read, 
 | `test_process_scaling.py`, `test_key_search.py` | Deleted; rewritten | The scaler and the interpolated search are gone. `test_process_count.py` has the remaining case. |
 | Two deleted known issues | | Now passing tests: `check_refused_writes` and `test_rare_and_absent_phrases_of_common_words_need_few_reads` |
 | `test_backup_is_not_awaited_because_its_target_may_have_discarded_it` | Deleted | `test_backup_is_not_awaited_and_its_node_is_asked_last` covers the order of attempts. Nothing asserts that the backup's node is not counted as overdue. |
+| `SeparateLosses` of the new membership simulator | Later narrowed: while another disk has lost data, none is rolled back to a time with two voters | **Weaker.** No replica can detect that disk, so such a loss may not close the site. It needs two lost disks at once, which the guarantees exclude. |
 | `tests/faults`, the authorization tables, `test_overload.py` | | Only additions or stricter limits |
