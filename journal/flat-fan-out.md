@@ -96,3 +96,21 @@ measurement of its own. All cores as the default would make every batch a single
   median needs none, and also covers a lagging gateway. Only unit tests cover this.
 - A returning node is skipped 16 times per request at first. Each prompt reply lowers that by a quarter, and a slow or failed one doubles it. A ramp over time
   was rejected, because it proves nothing.
+
+## The `machine` profile: missed
+
+The target was 1,000 queries/s at a p99 of 100 ms through a migration, with 40 sites and 2M documents on 32 cores. Every run collapsed: most queries got no response within the driver's
+2 s, and the driver itself sent 0.2 to 0.9 s late. The queries' recall was 1.0 where it was checked.
+
+| Code | Run | CPU ms per query: nodes, gateways | Extra scans for hedges | Stolen cores |
+|---|---|---|---|---|
+| Soon after 4e262122 | 1,000/s, interval 45 ms | 17.1, 2.5 | 29% | 13.4 |
+| Before 3abe77af | 1,000/s; an interval of 45 ms, and then 12, 6 and 3 times the queueing delay | 25.1, 3.2 | 45% | 0.7 |
+| The same | 1,000/s with a migration, which did not finish in 170 s; 12 times the delay | 22.7, 2.9 | 50% | 3.3 |
+| edbadf01 | 750/s, defaults | 25.7, 4.2 | 39% | 8.8 |
+
+No interval up to the limit of 5% of the timeout helps, so the rule was left as it is. The nodes take 85% of the CPU time, and hedges add far more scans than the 11% of
+[earlier runs](one-machine-comparison.md). Shedding does not end the state: its queues are in the run queue and the driver's connection pools, which admission does not see.
+
+**This may be a regression.** Those earlier runs missed 3 to 6% at 1,000/s, on another machine. The comparison with c6df0b5 on the same machine, and both runs at 500/s, exceeded their
+time limit without a result. The next steps are that comparison, and a run with `max_hedges=0` to separate the hedges from the cost of an exchange.
