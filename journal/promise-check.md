@@ -637,10 +637,11 @@ The seeds were fixed in advance, and no run was repeated. `docs/guarantees.md` h
 | 804 | Three gateway processes | edbadf01 | 32 | 37 to 85 | 343,214 | 2 of 154 | Passed |
 | 806 | Spares | edbadf01 | 32 | 26 to 84 | 313,254 | 6 of 410 | Passed |
 | 807 | Spares, demotions, slow disks | c532a0bf | 32 | 22 to 43 | 311,351 | 0 of 6 | Passed |
+| 808 | `demotion --duration 1 --sites 4 --shards 2 --coordinators 1 --documents 2000` | 5ff6bcfe | 32 | 17 to 24 | 51,479 | 1 of 1 | Passed. Demoted after 15.3 to 15.5 s; searches stopped for 0.7 s, and writes for 2.7 to 3.2 s. |
 
 The two failed runs shared their four cores with unit tests, which was a mistake of the check. The later runs had more cores, so they show no fix.
 
-- **Seed 802.** In one burst of 700 searches, 53 had no answer after 3 to 5 s, and `took_ms` reached 1,774. The client recorded no other response for 1.5 s
+- **Seed 802.** In one burst of 700 searches and the two seconds after it, 63 had no answer before the client's timeout, and `took_ms` reached 1,774. The client recorded no other response for 1.5 s
   either, so a lack of CPU is the likely cause. Nothing was changed.
 - **Seed 803.** 37 of 678 searches filtered to reachable sites failed, against a limit of 5%. A site was killed during a build, whose version then became active.
   After its restart the site was `version_not_ready` for 38 s, with about a third of its vectors missing: no node embedded a row for 17 s, and two for 35 s.
@@ -663,6 +664,9 @@ was followed at once by a get, an own search and a foreign one. Its checker repo
 
 None had a violation. After each return, the serving nodes were paused for 7 s, while a gateway started with an empty disk.
 The six crashes of `dead` stopped searches for 4.5 to 11.4 s, and writes for 6.8 to 13.8 s, including the start of the process.
+
+Seed 817 (5ff6bcfe, load average 17 to 24) left the fault model: at each site, a disk from a time with two voters returned while both other disks were empty.
+All three sites closed, also the one whose gateways restarted. Every later search was refused, and every answered get had status 403. The writes never ended, because a shard that has lost data refuses them.
 
 The kills met the stages `waiting`, `documents`, `vectors`, `segments` and `ready`, and the removal of former replicas, but never `terms` or `models`.
 The data was on tmpfs, so nothing tested an fsync. The share of searches that succeed in a resize without faults was not measured.

@@ -56,5 +56,5 @@ Every removed or changed line of `git diff 2d181a6 9461c1c3 -- tests` was read, 
 | `test_process_scaling.py`, `test_key_search.py` | Deleted; rewritten | The scaler and the interpolated search are gone. `test_process_count.py` has the remaining case. |
 | Two deleted known issues | | Now passing tests: `check_refused_writes` and `test_rare_and_absent_phrases_of_common_words_need_few_reads` |
 | `test_backup_is_not_awaited_because_its_target_may_have_discarded_it` | Deleted | `test_backup_is_not_awaited_and_its_node_is_asked_last` covers the order of attempts. Nothing asserts that the backup's node is not counted as overdue. |
-| `SeparateLosses` of the new membership simulator | Later narrowed: while another disk has lost data, none is rolled back to a time with two voters | **Weaker.** No replica can detect that disk, so such a loss may not close the site. It needs two lost disks at once, which the guarantees exclude. |
+| `SeparateLosses` of the new membership simulator | Later narrowed: while another disk has lost data, none is rolled back to a time with two voters | **Weaker.** No replica can detect that disk. It needs several lost disks at once, which the guarantees exclude. On a running cluster, with intact gateway disks, the site closed in 3 of 3 trials. |
 | `tests/faults`, the authorization tables, `test_overload.py` | | Only additions or stricter limits |
