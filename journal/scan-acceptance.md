@@ -25,6 +25,9 @@ Half of the synthetic mix's old cost was its 25 identifier queries. The new byte
 gave 8.9, 8.7, 8.7 / 10.3, 10.0, 10.4 / 30, 28, 30; the peers, the builds and the next table are of that commit. The peers ran at 3M for lack of time, and on notes' short queries they reached
 only 0.962. Dense ranking is up to 24% slower on the synthetic corpus. nDCG@10 was measured for the omitted words only; the estimates miss under 0.2% of the mix's hits.
 
+**Commit e9d60413 then removed the estimate that left the last candidates unscored,** because it missed clusters of copies. None of the corpora here showed that fault. Only text was measured
+again (commit 9461c1c3, 500 queries): the mix is 9.4, 9.7 and 9.6 times cheaper (21.6 to 2.23 ms), and long queries 4.0, 3.9 and 3.8 times, both at a recall of 1.000. So text meets both requirements, and just misses both goals.
+
 ## Before the first round, and the frozen backbone
 
 | Mean ms of the mix, c6df0b5 to new | Synthetic | Text | Notes |
