@@ -47,7 +47,7 @@ and nearly every request was late or unanswered. The new code answered 576 and 4
 ## The deadline check
 
 **Proved:** the late burst needs both the burst's own work and a shortage of CPU, and its time passes in the gateway's turns, not at the sites.
-**Not proved:** that the check now passes on starved cores. Seed 26 with three gateway processes passed on 4132a8cc (2 of 111 late; before, 19 of 95). But at load averages of 50 to 80 on
+**Not proved:** that the check now passes on starved cores. Seed 26 with three gateway processes passed on 4132a8cc (2 of 111 late; before, 19 of 95), and 150 s of seed 34 with one process on 5ff6bcfe (0 of 56, at a load average below 20). But at load averages of 50 to 80 on
 32 cores, with each cluster confined to four, the check failed on 74393255 (59 of 261), 871efddb (62 of 97) and cb2c5159 (one search), each time in one burst. In the second, a burst that needs
 under a second of CPU took 5 s, and the recording client stalled too. The last change, which expects a burst's lag to return at its deadline, was tried only at a load of 70 (24 of 113 late), so its gain is unknown.
 
