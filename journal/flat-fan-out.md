@@ -112,5 +112,13 @@ The target was 1,000 queries/s at a p99 of 100 ms through a migration, with 40 s
 No interval up to the limit of 5% of the timeout helps, so the rule was left as it is. The nodes take 85% of the CPU time, and hedges add far more scans than the 11% of
 [earlier runs](one-machine-comparison.md). Shedding does not end the state: its queues are in the run queue and the driver's connection pools, which admission does not see.
 
-**This may be a regression.** Those earlier runs missed 3 to 6% at 1,000/s, on another machine. The comparison with c6df0b5 on the same machine, and both runs at 500/s, exceeded their
-time limit without a result. The next steps are that comparison, and a run with `max_hedges=0` to separate the hedges from the cost of an exchange.
+We suspected a regression, because those earlier runs missed only 3 to 6% at 1,000/s, on another machine and without verified reads. Both builds then ran alternately on one idle
+32-core machine at **400/s**: seed 5, two rounds, 12 s without migration, and 20 queries checked for recall, which was 0.995 or more.
+
+| Commit | p50, ms | p99, ms | Misses | CPU ms per offered query: nodes | Gateways | Extra site requests; scans |
+|---|---|---|---|---|---|---|
+| c6df0b5 | 1,188, 1,012, 1,702 | - | 32%, 28%, 24% | 57, 60, 63 | 6.1, 5.9, 6.1 | 38 to 43%; 27 to 30% |
+| 01a6f710 | 62, 75, 53 | 488, 413, 312 | 0 | 51, 51, 52 | 7.4, 7.6, 7.8 | 3 to 4%; 11 to 13% |
+
+So it is no regression at that rate, but the servers need 23 of the 32 cores there. A site of 50,000 documents costs 1.3 ms per query, about ten times its scan, which agrees with
+[the fixed cost at 400M](where-the-time-goes.md). The next steps are a profile of these nodes, and a run with `max_hedges=0`.
