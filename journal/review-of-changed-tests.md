@@ -58,3 +58,9 @@ Every removed or changed line of `git diff 2d181a6 9461c1c3 -- tests` was read, 
 | `test_backup_is_not_awaited_because_its_target_may_have_discarded_it` | Deleted | `test_backup_is_not_awaited_and_its_node_is_asked_last` covers the order of attempts. Nothing asserts that the backup's node is not counted as overdue. |
 | `SeparateLosses` of the new membership simulator | Later narrowed: while another disk has lost data, none is rolled back to a time with two voters | **Weaker.** No replica can detect that disk. It needs several lost disks at once, which the guarantees exclude. On a running cluster, with intact gateway disks, the site closed in 3 of 3 trials. |
 | `tests/faults`, the authorization tables, `test_overload.py` | | Only additions or stricter limits |
+
+## The demotion run could end before its first probe
+
+`test_sites_survive_a_second_fault_after_a_demotion` failed once on 01a6f710, with "no search has verified that a document is searchable" and no other violation. The workload probes a put
+only 30 s after it, and the run's one episode had ended after 29.7 s. So the test depended on a slow recovery. The workload now continues until 40 s have passed. The faults, their
+timing, the seed and every check are unchanged.
