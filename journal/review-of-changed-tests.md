@@ -62,5 +62,6 @@ Every removed or changed line of `git diff 2d181a6 9461c1c3 -- tests` was read, 
 ## The demotion run could end before its first probe
 
 `test_sites_survive_a_second_fault_after_a_demotion` failed once on 01a6f710, with "no search has verified that a document is searchable" and no other violation. The workload probes a put
-only 30 s after it, and the run's one episode had ended after 29.7 s. So the test depended on a slow recovery. The workload now continues until 40 s have passed. The faults, their
-timing, the seed and every check are unchanged.
+only 30 s after it, and the run's one episode had ended after 29.7 s. So the test depended on a slow recovery. The workload now continues until 40 s have passed.
+A first version waited inside the stage of the faults. Its reviewer found that weaker: it delayed the recovery's timeout, and counted fault-free seconds toward the minimum success rates.
+As that review proposed, the wait now counts against the recovery's timeout.

@@ -10,7 +10,6 @@ from tests.faults import disks
 from tests.faults.audit import is_site_healthy, poll_until
 from tests.faults.fault_types import empty_disks, roll_back_disks
 from tests.faults.history import Record
-from tests.faults.registers import SEARCHABLE_WITHIN_S
 from tests.faults.schedule import LocalInjector
 
 FAULT_TYPES = ("crash_voter", "crash_both_voters", "roll_back_voter", "empty_voter")
@@ -18,8 +17,6 @@ DEMOTION_TIMEOUT_S = 60
 MAX_OUTAGE_S = 15
 # The dead node stays dead for this long after the others have recovered.
 OBSERVATION_S = 6
-# The workload probes a put only after `SEARCHABLE_WITHIN_S`, and one episode can end sooner.
-MIN_WORKLOAD_S = SEARCHABLE_WITHIN_S + 10
 
 
 async def is_demoted(client, site, name):
@@ -86,13 +83,12 @@ class DemotionInjector(LocalInjector):
     """In each episode the sites get different faults, while the dead node stays dead."""
 
     async def _run_episodes(self, client, models, deadline):
-        index, start_time = self._seed, time.monotonic()
+        index = self._seed
         while time.monotonic() < deadline:
             async with asyncio.TaskGroup() as tasks:
                 for site in self._machine.cluster.sites:
                     tasks.create_task(self._fail_site(client, site, index))
                     index += 1
-        await asyncio.sleep(start_time + MIN_WORKLOAD_S - time.monotonic())
 
     async def _fail_site(self, client, site, index):
         machine, generator = self._machine, random.Random(f"{self._seed}/{index}")

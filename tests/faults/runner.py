@@ -19,8 +19,11 @@ from tests.faults.model_workload import ModelWorkload
 from tests.faults.move_workload import MoveWorkload
 from tests.faults.policy_workload import PolicyWorkload
 from tests.faults.private_flag_workload import PrivateFlagWorkload
+from tests.faults.registers import SEARCHABLE_WITHIN_S
 
 STAGE_TIMEOUT_S = 180
+# The workload probes a put only after `SEARCHABLE_WITHIN_S`, and the faults can end sooner.
+MIN_WORKLOAD_S = SEARCHABLE_WITHIN_S + 10
 
 
 async def record_run(cluster, injector: FaultInjector, recorder, seed, duration_s, workload_size):
@@ -50,14 +53,15 @@ async def record_run(cluster, injector: FaultInjector, recorder, seed, duration_
             await asyncio.gather(*map(documents.load_site, cluster.sites))
             await asyncio.gather(*map(cases.load_site, cluster.sites), policies.read_policies())
 
-        stopping = asyncio.Event()
+        stopping, start_time = asyncio.Event(), time.monotonic()
         async with asyncio.TaskGroup() as tasks:
             steps = [step for workload in workloads for step in workload.list_steps()]
             clients = [tasks.create_task(repeat_step(stopping, generator, *step)) for step in steps]
             async with record_stage(recorder, "faults", timeout_s=None):
                 await injector.inject_faults(client, models, duration_s)
-            stopping.set()
             async with record_stage(recorder, "recovery", STAGE_TIMEOUT_S):
+                await asyncio.sleep(start_time + MIN_WORKLOAD_S - time.monotonic())
+                stopping.set()
                 # A blocked member's access client ends only after the block, which a pending change can set.
                 while (await asyncio.wait(clients, timeout=1))[1]:
                     await policies.unblock_members()
