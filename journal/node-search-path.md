@@ -140,4 +140,4 @@ the overlap with long scans, or a longer interval for callers that are near enou
   but **both failed the check of deadlines**: 73 of 120 and 59 of 261 waiting searches were late. Nearly all belonged to one burst at one gateway, whose traces in the first run showed queueing delays of 3 to 5 ms at the nodes.
 - A third run, of the final code with `--seed 36 --duration 200`, met the deadlines (2 late) but **failed the policy check** 8 times. During a partition, a bank refused a member that it had just unblocked.
   By the history and the code, a cut-off node still had the earlier policy: `may_be_outdated`, which this work did not change, checks no lease. A refusal by policy should first confirm its revision
-  with a replica of shard 0, as an admitted search does. That is not built, and the README lists the issue.
+  with a replica of shard 0, as an admitted search does. It now does (journal/site-policy.md).

@@ -75,7 +75,7 @@ The first version did that inside the call that ends the recovery. Listing 3.75M
 A reopening within that scan's duration of the loss could still precede them, so it now asks every shard's leader for its links, and gets 503 until all have answered. Asking only the nodes
 that answer would miss a recovering shard that is down, and a site with such a shard serves no search anyway. A write at an intact shard during that scan, or during an import,
 still missed the chunk. While the site is closed, a write now asks every shard for its links first, and an import links each batch before it saves it. Only writes that can be affected wait: those of
-known ids in a shard with upgraded or restored rows, and all in a shard that has lost data itself. Their leader reads the closure under a lease of shard 0, or asks shard 0, because an announced copy can be late. Requiring that answer refused updates while shard 0 was down, so after a second the copy decides. A leader that has been cut off from shard 0 since before the closure thus writes as before the loss was detected.
+known ids in a shard with upgraded or restored rows, and all in a shard that has lost data itself. Their leader reads the closure under a lease of shard 0, or asks shard 0, because an announced copy can be late. That refuses those updates while shard 0 is down, when the site answers no search either. Letting the copy decide after a second was built and removed: a leader that was cut off from shard 0 since before the closure acknowledged a delete whose chunk stayed shared, and it cannot tell a partition from an outage.
 Linking every id that is written during a closure was simpler, but would have refused all those updates until the recovery ends, although few have chunks.
 
 **`tenbridge models` printed `reference_version=1.79955e+12`.** It now prints whole numbers in full. The 409 for a key of a discarded write also claimed that the key was over an hour old; it now names the restore.

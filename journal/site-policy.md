@@ -35,6 +35,13 @@ A change is a compare-and-swap on the revision. Otherwise a delayed copy of "unb
 Version probes bypass the policy. A blocked member still needs the site's retirement reports to release a new
 version and to confirm its status.
 
+## Refusals
+
+The revision check protected only admitted searches. In fault run 36, a node that was cut off from shard 0 answered `refused` to a member that had been unblocked,
+and the SDK does not retry that. A node now refuses a blocked member only under a lease of shard 0, or after reading the policy from a replica that has one. Otherwise it
+answers `incomplete`. The readiness probes of `status` had the same fault. A version probe with the revision was the other option, but it fails while the version is not ready, and
+would hide the block. A closure needs no confirmation, because shard 0 may be what was lost.
+
 ## Quotas
 
 Giving each node 1/n of the quota needs no messages, but a gateway asks only a few of a site's nodes, so a member

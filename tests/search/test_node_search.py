@@ -85,7 +85,7 @@ class Node:
         self.serving_replicas = list(self.replicas.values())
         self.record, self.signed_record = create_record(1), Signed(b"record", b"")
         self.policy, self.audit_records = SitePolicy(), []
-        self._snapshot, self._replica_snapshots, self.is_replaying = None, {}, False
+        self._snapshot, self._replica_snapshots = None, {}
         self.shard_count = self.network.consortium.get_site("site-00").shard_count
         self.add_record, self.admit_request = self.audit_records.append, lambda: None
         self.indexes = {"digest-1": shards.index}
@@ -107,8 +107,8 @@ class Node:
     def admit_queries(self, site, query_count, min_revision):
         return query_count if self.policy.is_serving(site) else 0
 
-    def may_be_outdated(self, min_revision):
-        return self.is_replaying
+    def confirm_refusal(self, site, min_revision, deadline, report):
+        report("refused")
 
     def answer(self, request):
         snapshots = self.shards.get_snapshots(request.shards)
@@ -420,14 +420,6 @@ def test_only_a_success_cancels_the_backup(run_scenario):
         for version in (1, 2):
             await node.start_search(version=version, tie=Tie(version, "site-00-node-2", False)).future
         assert node.network.get_peer("site-00-node-2").notifications == [("gateway", 1)]
-
-    run_scenario(scenario)
-
-
-def test_block_is_not_reported_while_the_log_is_replayed(run_scenario):
-    async def scenario(node):
-        node.policy, node.is_replaying = SitePolicy(revision=1, serve_foreign=False), True
-        assert (await node.start_search().future).failure == "incomplete"
 
     run_scenario(scenario)
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from collections.abc import Callable
 from functools import partial
 
 from msgspec.structs import replace
@@ -144,11 +145,13 @@ class SearchService:
             mark = self._audit.request_flush()
             send_reply = partial(self._send_recorded_reply, call, request, refused_count, mark)
             if not admitted_count:
-                is_replaying = self._site_policy.may_be_outdated(request.min_policy_revision)
-                send_reply(ShardReply(failure="incomplete" if is_replaying else "refused"))
+                self._send_refusal(call, request, send_reply)
                 return
             if refused_count:
                 batch = batch.slice_queries(0, admitted_count)
+        elif batch.options.checks_readiness and self._is_refusing(call.caller.site):
+            self._send_refusal(call, request, send_reply)
+            return
         policy_revision = self._shards.policy.revision if is_foreign else None
         is_backup, cancel_backup = False, None
         if request.tie is not None and not (is_backup := request.tie.is_backup):
@@ -158,6 +161,17 @@ class SearchService:
         now = read_clock()
         deadline = now + DEADLINE_FRACTION * (call.deadline - now)
         call.on_cancel = routes.start_search(shard_request, deadline, send_reply, now, cancel_backup)
+
+    def _send_refusal(
+        self, call: IncomingCall, request: SiteRequest, send_reply: Callable[[ShardReply], None]
+    ) -> None:
+        now = read_clock()
+        call.on_cancel = self._site_policy.confirm_refusal(
+            call.caller.site,
+            request.min_policy_revision,
+            now + DEADLINE_FRACTION * (call.deadline - now),
+            lambda failure: send_reply(ShardReply(failure=failure)),
+        )
 
     def _admit_foreign_batch(self, caller: Identity, request: SiteRequest) -> int:
         """Return how many of the batch's first queries are served."""
@@ -228,7 +242,7 @@ class SearchService:
             return
         checks_readiness = request.batch.options.checks_readiness
         is_foreign = call.caller.site != self._site_name
-        if result.hits.has_lost_data or (checks_readiness and self._is_refusing(call.caller.site)):
+        if result.hits.has_lost_data or (checks_readiness and self._shards.policy.closed_reason):
             result = ShardReply(queue_delay_s=result.queue_delay_s, failure="refused")
         elif (checks_readiness or result.hits.block) and is_foreign and not self._audit.is_writable:
             result = ShardReply(queue_delay_s=result.queue_delay_s, failure="incomplete")

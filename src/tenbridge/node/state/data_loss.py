@@ -11,7 +11,6 @@ record lists the site as initialized. The gateways store the id too, for records
 import asyncio
 import time
 from collections.abc import Iterable
-from contextlib import suppress
 
 from msgspec.structs import replace
 
@@ -49,8 +48,6 @@ from tenbridge.transport.site_client import SiteClient
 
 CALL_TIMEOUT_S = 60.0
 NODE_TIMEOUT_S = 2.0
-# Long enough to ask a second replica if the first is silent.
-CLOSURE_READ_TIMEOUT_S = 1.0
 RETRY_INTERVAL_S = 0.25
 TOTAL_LOSS_REASON = "shard {} lost every copy"
 
@@ -135,10 +132,8 @@ class DataLossGuard:
         if control and control.log.has_lease(read_clock()) and not self._shards.policy.closed_reason:
             return
         if may_lack_links(replica.state.store, ids):
-            # Writes continue without shard 0. Its announcement of a closure can be late otherwise.
-            policy = self._shards.policy
-            with suppress(TenbridgeError):
-                policy = await self._site.call_any(READ_POLICY, Empty(), CLOSURE_READ_TIMEOUT_S, 0)
+            # A node that is cut off from shard 0 has missed the announcement of any closure.
+            policy = await self._read_policy()
             if policy.closed_reason and policy.closure_revision != self._linked_closure_revision:
                 await require_chunk_links(self._site)
                 self._linked_closure_revision = policy.closure_revision

@@ -7,13 +7,14 @@ is a barrier in shard 0, so no search that starts after its acknowledgement comp
 
 import asyncio
 import time
+from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
 import msgspec
 
 from tenbridge.clock import read_clock
-from tenbridge.errors import ConflictError, UnavailableError
+from tenbridge.errors import ConflictError, TenbridgeError, UnavailableError
 from tenbridge.node.state.data_loss import NODE_TIMEOUT_S, is_policy_flushed, require_chunk_links
 from tenbridge.node.state.shards import LocalShards
 from tenbridge.protocol.admin_api import PolicyResponse
@@ -38,6 +39,7 @@ from tenbridge.protocol.policy import (
     TokensReply,
 )
 from tenbridge.protocol.restore import LIST_RESTORING_SHARDS
+from tenbridge.protocol.search import Failure
 from tenbridge.security.quotas import QuotaLedger
 from tenbridge.service import FALLBACK_INTERVAL_S, TaskSet
 from tenbridge.storage.access_state import AccessState
@@ -46,6 +48,10 @@ from tenbridge.transport.network import IncomingCall, Network
 
 SPREAD_INTERVAL_S = 0.5
 FLUSH_POLL_INTERVAL_S = 0.05
+
+
+def _is_blocking(policy: SitePolicy, site: str, min_revision: int) -> bool:
+    return not policy.is_serving(site) or policy.revision < min_revision
 
 
 class PolicyService:
@@ -79,18 +85,49 @@ class PolicyService:
     def admit_queries(self, site: str, query_count: int, min_revision: int = 0) -> int:
         """Return how many queries of the other member `site` are served, and charge its quota."""
         policy = self._shards.policy
-        if not policy.is_serving(site) or policy.revision < min_revision:
+        if _is_blocking(policy, site, min_revision):
             return 0
         quota = policy.get_quota(site)
         if quota is None:
             return query_count
         return self._quotas.admit_queries(site, query_count, quota, read_clock())
 
-    def may_be_outdated(self, min_revision: int = 0) -> bool:
+    def confirm_refusal(
+        self, site: str, min_revision: int, deadline: float, report: Callable[[Failure], None]
+    ) -> Callable[[], object] | None:
+        """Report why `site` was not served, and return a function that cancels a later report.
+
+        A block is `refused` only if shard 0 confirms it, because this node may have missed its end.
+        A closure needs no confirmation, which the loss of shard 0 would prevent.
+        """
+        policy, replica = self._shards.policy, self._shards.replicas.get(0)
+        if self._is_replaying():
+            report("incomplete")
+        elif (
+            (policy.closed_reason and policy.revision >= min_revision)
+            or not _is_blocking(policy, site, min_revision)
+            or (replica is not None and replica.log.has_lease(read_clock()))
+        ):
+            report("refused")
+        else:
+            confirmation = self._confirm_block(site, min_revision, deadline, report)
+            return self._tasks.spawn(confirmation, "confirm a block").cancel
+        return None
+
+    async def _confirm_block(
+        self, site: str, min_revision: int, deadline: float, report: Callable[[Failure], None]
+    ) -> None:
+        try:
+            policy = await self._site.call_any(READ_POLICY, Empty(), deadline - read_clock(), 0)
+        except TenbridgeError:
+            report("incomplete")
+        else:
+            self._shards.learn_policy(policy)
+            report("refused" if _is_blocking(policy, site, min_revision) else "incomplete")
+
+    def _is_replaying(self) -> bool:
         """A replica that replays its log passes through every earlier policy."""
-        if 0 in self._shards.replicas:
-            return not self._shards.replicas[0].log.is_caught_up
-        return self._shards.policy.revision < min_revision
+        return 0 in self._shards.replicas and not self._shards.replicas[0].log.is_caught_up
 
     async def _commit_action(self, caller: Identity, request: AdminRequest) -> AdminOutcome:
         is_reopening = isinstance(request.action, PolicyUpdate) and request.action.change.reopen
@@ -173,10 +210,10 @@ class PolicyService:
 
     async def _notify_peers(self) -> None:
         policy = self._shards.policy
-        usage = {} if self.may_be_outdated() else self._quotas.report_usage(policy, read_clock())
+        usage = {} if self._is_replaying() else self._quotas.report_usage(policy, read_clock())
         for peer in (each for each in self._site.peers if each.name != self._name):
             # Not only the leader announces, so that a restarted node also learns during an election.
-            if policy.revision and 0 in self._shards.replicas and not self.may_be_outdated():
+            if policy.revision and 0 in self._shards.replicas and not self._is_replaying():
                 peer.notify(ANNOUNCE_POLICY, policy)
             if usage:
                 peer.notify(REPORT_QUOTA_USAGE, usage)
