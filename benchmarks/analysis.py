@@ -18,9 +18,18 @@ from benchmarks.parallel import create_process_pool
 from benchmarks.promises import ResponseChecker, check_version_order
 from benchmarks.records import NEVER, Answer, SearchRecord, decode_search_response, read_records
 
-# `offset` is the scheduled time in the window, negative for the warm-up and for probes.
+# `offset` is the scheduled time in the window, negative for the warm-up and for untimed records.
 # `latency` is infinite for a miss, and `version` is 0 without a result list.
-TIMING = np.dtype([("offset", "f8"), ("send", "f8"), ("receive", "f8"), ("latency", "f8"), ("version", "i8")])
+TIMING = np.dtype(
+    [
+        ("offset", "f8"),
+        ("send", "f8"),
+        ("receive", "f8"),
+        ("latency", "f8"),
+        ("version", "i8"),
+        ("is_hedge", "?"),
+    ]
+)
 _NDCG_SAMPLES_PER_KIND = 1_000
 
 
@@ -70,7 +79,7 @@ def analyze_file(path: Path, window: Window) -> Analysis:
                 complete.append(record)
             else:
                 miss_reasons[miss_reason] += 1
-        timings[row] = offset, record.send_time, record.receive_time, latency, version
+        timings[row] = offset, record.send_time, record.receive_time, latency, version, record.is_hedge
     random.Random(0).shuffle(complete)
     samples = [
         Answer(record, decode_search_response(record.body))

@@ -60,17 +60,17 @@ def add_executable_argument(parser: argparse.ArgumentParser) -> None:
     )
 
 
-def _select_given(arguments: argparse.Namespace, names: tuple[str, ...]) -> dict[str, object]:
+def select_given(arguments: argparse.Namespace, names: tuple[str, ...]) -> dict[str, object]:
     return {name: value for name in names if (value := getattr(arguments, name, None)) is not None}
 
 
 def create_dataset(arguments: argparse.Namespace, defaults: Dataset) -> Dataset:
-    return replace(defaults, **_select_given(arguments, Dataset.__struct_fields__))
+    return replace(defaults, **select_given(arguments, Dataset.__struct_fields__))
 
 
 def create_run_options(arguments: argparse.Namespace) -> RunOptions:
     defaults = RunOptions(rate=PROFILES[arguments.profile].rate, abort_when_saturated=arguments.search)
-    return replace(defaults, **_select_given(arguments, RunOptions.__struct_fields__))
+    return replace(defaults, **select_given(arguments, RunOptions.__struct_fields__))
 
 
 def create_parser() -> argparse.ArgumentParser:

@@ -72,8 +72,10 @@ def compute_time_budgets(searches: Sequence[TracedSearch]) -> dict[str, dict[str
 def _divide_latency(record: SearchRecord) -> TracedSearch:
     response = msgspec.json.decode(record.body, type=_TracedResponse)
     trace = response.trace
+    send_lag_ms = 1000 * (record.send_time - record.scheduled_time)
     stages = {
-        "driver": 1000 * (record.send_time - record.scheduled_time),
+        "driver": 0.0 if record.is_hedge else send_lag_ms,
+        "first gateway": send_lag_ms if record.is_hedge else 0.0,
         "HTTP": 1000 * (record.receive_time - record.send_time) - response.took_ms,
         "batching": trace["batch_ms"],
         "gateway": trace["encode_ms"] + trace["merge_ms"] + trace["respond_ms"],

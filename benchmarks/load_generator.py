@@ -22,6 +22,7 @@ from msgspec import Struct
 
 from benchmarks.cluster import Cluster, Site
 from benchmarks.corpus import Query, QueryKind
+from benchmarks.hedged_client import Attempt, create_clients
 from benchmarks.history import SEARCHABLE_WITHIN_S
 from benchmarks.http_client import ConnectionPool, Request, format_request
 from benchmarks.parallel import PROCESS_CONTEXT
@@ -100,17 +101,22 @@ class LoadGenerator:
         self._workload = Workload(plan.dataset, plan.options, plan.run_number, partition, plan.process_count)
         context = ssl.create_default_context(cafile=plan.cluster.ca_file)
         site_rates = self._workload.origin_weights * plan.options.rate / plan.process_count
-        site_gateways = [
-            [_Gateway(url, site, context, rate / len(site.gateway_urls)) for url in site.gateway_urls]
+        self._site_gateways = site_gateways = [
+            [
+                _Gateway(url, site, context, rate / max(len(site.gateway_urls) - 1, 1))
+                for url in site.gateway_urls
+            ]
             for site, rate in zip(plan.cluster.sites, site_rates, strict=True)
         ]
         self._gateways = list(itertools.chain.from_iterable(site_gateways))
         self._pools = [pool for each in self._gateways for pool in (each.pool, each.write_pool)]
         self._rotations = [itertools.cycle(gateways) for gateways in site_gateways]
+        site_clients = [create_clients([each.pool for each in gateways]) for gateways in site_gateways]
+        self._clients = list(itertools.chain.from_iterable(site_clients))
+        self._client_rotations = [itertools.cycle(clients) for clients in site_clients]
         self._arrivals: deque[Arrival] = deque()
         self._timer: asyncio.Handle | None = None
         self._tasks: set[asyncio.Task[None]] = set()
-        self._outstanding_count = 0
         self._next_probe_times = {"PUT": 0.0, "DELETE": 0.0}
 
     async def run(self) -> None:
@@ -132,7 +138,8 @@ class LoadGenerator:
             for task in [task for task in self._tasks if task.done()]:
                 self._tasks.remove(task)
                 task.result()
-            if self._is_stopped() and not (self._arrivals or self._outstanding_count or self._tasks):
+            has_searches = any(client.open_attempt_count for client in self._clients)
+            if self._is_stopped() and not (self._arrivals or has_searches or self._tasks):
                 break
             await asyncio.sleep(SLOT_S)
         for pool in self._pools:
@@ -169,23 +176,32 @@ class LoadGenerator:
     def _send_search(
         self, site: int, query: Query, scheduled_time: float | None, callback: Callable[[SearchRecord], None]
     ) -> None:
-        def record_reply(status: int, body: bytes) -> None:
-            receive_time = self._read_clock()
-            body = _HIT_TEXT.sub(b'"text":""', body)
-            record = SearchRecord(query, site, scheduled_time, send_time, receive_time, status, body)
+        def record_attempt(attempt: Attempt) -> None:
+            record = SearchRecord(
+                query,
+                site,
+                scheduled_time if attempt.is_result else None,
+                attempt.send_time + self._plan.clock_offset,
+                self._read_clock(),
+                attempt.status,
+                _HIT_TEXT.sub(b'"text":""', attempt.body),
+                attempt.is_hedge,
+            )
             self.searches.append(record)
-            self._outstanding_count -= 1
-            callback(record)
+            if attempt.is_result:
+                callback(record)
 
-        gateway = next(self._rotations[site])
+        def format_message(index: int) -> bytes:
+            return format_request(
+                "POST", "/v1/search", self._site_gateways[site][index].headers["analyst"], body
+            )
+
         options = b',"trace":true' if random.random() < self._plan.options.trace_share else b""
         if self._plan.options.ranking != DEFAULT_RANKING:
             options += b',"ranking":"%b"' % self._plan.options.ranking.encode()
         body = b'{"query":"%b","k":%d%b}' % (query.text.encode(), query.k, options)
-        message = format_request("POST", "/v1/search", gateway.headers["analyst"], body)
-        self._outstanding_count += 1
-        send_time = self._read_clock()
-        gateway.pool.send_request(Request(message, time.monotonic() + _SEARCH_TIMEOUT_S, record_reply))
+        client = next(self._client_rotations[site])
+        client.send_search(format_message, time.monotonic() + _SEARCH_TIMEOUT_S, record_attempt)
 
     def _count_search(self, record: SearchRecord) -> None:
         self._shared.query_counts[self._partition] += 1

@@ -50,17 +50,19 @@ class Profile(Struct, frozen=True):
 
 PROFILES = {
     "smoke": Profile(
-        Dataset(site_count=3, document_count=30_000, training_pairs_per_site=2_000, round_count=1), rate=40
+        Dataset(site_count=3, document_count=30_000, training_pairs_per_site=2_000, round_count=1),
+        rate=40,
+        gateways_per_site="2,1",
     ),
     "machine": Profile(
         Dataset(site_count=40, document_count=4_000_000, training_pairs_per_site=5_000, round_count=8),
         rate=3_000,
-        # No gateway then gets more than 8% of the queries.
         gateways_per_site="3,2,1",
     ),
     "distant": Profile(
         Dataset(site_count=10, document_count=10_000_000, training_pairs_per_site=20_000, round_count=8),
         rate=1_000,
+        gateways_per_site="2",
         round_trips_ms=(5, 18, 30),
     ),
     "site": Profile(

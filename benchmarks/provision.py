@@ -1,7 +1,6 @@
 """Lays a profile out on a list of hosts, and provisions it with the `tenbridge provision` commands."""
 
 import argparse
-import itertools
 import subprocess
 import sys
 import tomllib
@@ -21,59 +20,34 @@ from benchmarks.arguments import (
     parse_count,
     parse_positive,
     parse_setting,
+    select_given,
 )
 from benchmarks.cluster import BenchmarkError, Cluster, Coordinator, Site
-from benchmarks.corpus import compute_zipf_weights
-from benchmarks.profiles import PROFILES, Dataset
+from benchmarks.layout import Layout, Sizing, create_layout, format_layout
+from benchmarks.profiles import PROFILES
 
 Description = dict[str, Any]
 
-_COORDINATOR_COUNT = 3
 _OPERATOR = "operator"
-# Each of these counts divides the 24 replicas of a site evenly.
-_NODE_COUNTS = (3, 6, 12, 24)
-_REPLICA_COUNT = 3
 _NODE_PORT, _COORDINATOR_PORT, _HTTPS_PORT, _ETCD_PORT, _ETCD_PEER_PORT = 7100, 7200, 8443, 2379, 2380
 
 
-def count_nodes(document_count: int, max_node_documents: int) -> int:
-    for node_count in _NODE_COUNTS:
-        if document_count * _REPLICA_COUNT <= node_count * max_node_documents:
-            return node_count
-    raise BenchmarkError(f"document_count={document_count} exceeds max_node_documents={max_node_documents}")
-
-
-def describe_organisations(
-    dataset: Dataset,
-    hosts: Sequence[str],
-    max_node_documents: int,
-    max_gateway_share: float,
-    coordinator_count: int = _COORDINATOR_COUNT,
-    nodes_per_site: int | None = None,
-) -> dict[str, Description]:
-    """Give each node a host, largest site first, then the operator, and then the busiest gateways.
-
-    A gateway with up to `max_gateway_share` of the queries runs on its site's last node's host. A single
-    coordinator has no etcd.
-    """
-    node_counts = [nodes_per_site or count_nodes(size, max_node_documents) for size in dataset.site_sizes]
-    origin_shares = compute_zipf_weights(dataset.site_count)
-    gateway_start = sum(node_counts) + coordinator_count
-    if len(hosts) < (required_count := gateway_start + sum(origin_shares > max_gateway_share)):
-        raise BenchmarkError(f"the layout needs {required_count} hosts, got {len(hosts)}")
-    free_hosts, free_gateway_hosts = iter(hosts), iter(hosts[gateway_start:])
+def describe_organisations(layout: Layout, hosts: Sequence[str]) -> dict[str, Description]:
+    """`hosts` are in the order of the layout's machines. A single coordinator has no etcd."""
+    if len(hosts) < len(layout.machines):
+        raise BenchmarkError(f"the layout needs {len(layout.machines)} hosts, got {len(hosts)}")
     descriptions: dict[str, Description] = {}
-    for number, origin_share in enumerate(origin_shares):
+    for number, site in enumerate(layout.sites):
         name = f"site-{number:02d}"
-        site_hosts = list(itertools.islice(free_hosts, node_counts[number]))
-        gateway_hosts = [next(free_gateway_hosts) if origin_share > max_gateway_share else site_hosts[-1]]
+        node_hosts = [hosts[index] for index in site.node_indexes]
+        gateway_hosts = [hosts[index] for index in site.gateway_indexes]
         descriptions[name] = {
             "name": name,
-            "nodes": _describe_processes(f"{name}-node", site_hosts, address=_NODE_PORT),
+            "nodes": _describe_processes(f"{name}-node", node_hosts, address=_NODE_PORT),
             "gateways": _describe_processes(f"{name}-gateway", gateway_hosts, address=_HTTPS_PORT),
         }
-    operator_hosts = list(itertools.islice(free_hosts, coordinator_count))
-    etcd_hosts = operator_hosts if coordinator_count > 1 else []
+    operator_hosts = [hosts[index] for index in layout.operator_indexes]
+    etcd_hosts = operator_hosts if len(operator_hosts) > 1 else []
     descriptions[_OPERATOR] = {
         "coordinators": _describe_processes(
             "coordinator", operator_hosts, address=_COORDINATOR_PORT, https_address=_HTTPS_PORT
@@ -120,6 +94,14 @@ def _provision_organisations(descriptions: dict[str, Description], arguments: ar
         list(pool.map(lambda name: run_command(name, "install", f"{_OPERATOR}/consortium.toml"), sites))
 
 
+def _set_process_counts(descriptions: dict[str, Description], layout: Layout, directory: Path) -> None:
+    for (name, description), site in zip(descriptions.items(), layout.sites, strict=False):
+        for gateway in description["gateways"]:
+            path = directory / name / "kits" / gateway["name"] / "config.toml"
+            config = tomllib.loads(path.read_text()) | {"max_processes": site.gateway_process_count}
+            path.write_bytes(msgspec.toml.encode(config))
+
+
 def _write_cluster_file(descriptions: dict[str, Description], directory: Path) -> None:
     def read_tokens(name: str) -> dict[str, str]:
         return tomllib.loads((directory / name / "private" / "tokens.toml").read_text())["secrets"]
@@ -143,29 +125,32 @@ def main() -> None:
     add_dataset_arguments(parser)
     add_jobs_argument(parser)
     add_executable_argument(parser)
-    parser.add_argument("--hosts", type=Path, required=True, help="file with one host name per line")
-    parser.add_argument("--directory", type=Path, required=True, help="gets kits, cluster.json and hosts.tsv")
-    parser.add_argument("--max-node-documents", type=parse_count, default=15_000_000)
+    parser.add_argument(
+        "--hosts", type=Path, help="file with one host name per line; without it, print the layout"
+    )
+    parser.add_argument("--directory", type=Path, help="gets kits, cluster.json and hosts.tsv")
+    parser.add_argument("--rate", type=parse_positive, help="peak queries/s; default: the profile's")
+    parser.add_argument("--max-node-documents", type=parse_count)
     parser.add_argument("--nodes-per-site", type=parse_count, help="instead of --max-node-documents")
-    parser.add_argument("--max-gateway-share", type=parse_positive, default=0.03, help="of all queries")
-    parser.add_argument("--coordinators", type=int, choices=(1, 3), default=_COORDINATOR_COUNT)
+    parser.add_argument("--max-shared-rate", type=parse_positive, help="of a gateway on a node's host")
+    parser.add_argument("--coordinators", dest="coordinator_count", type=int, choices=(1, 3))
     parser.add_argument("--kit-directory", help="on the hosts")
     parser.add_argument("--data-directory", help="on the hosts")
     parser.add_argument("--set", type=parse_setting, action="append", default=[], metavar="KEY=VALUE")
     arguments = parser.parse_args()
-    dataset = create_dataset(arguments, PROFILES[arguments.profile].dataset)
+    if (arguments.hosts is None) != (arguments.directory is None):
+        parser.error("--hosts and --directory need each other")
+    profile = PROFILES[arguments.profile]
+    sizing = Sizing(profile.rate)._replace(**select_given(arguments, Sizing._fields))
     try:
-        hosts = arguments.hosts.read_text().split()
-        descriptions = describe_organisations(
-            dataset,
-            hosts,
-            arguments.max_node_documents,
-            arguments.max_gateway_share,
-            arguments.coordinators,
-            arguments.nodes_per_site,
-        )
+        layout = create_layout(create_dataset(arguments, profile.dataset), sizing)
+        if arguments.hosts is None:
+            print(format_layout(layout))
+            return
+        descriptions = describe_organisations(layout, arguments.hosts.read_text().split())
         arguments.directory.mkdir(parents=True, exist_ok=True)
         _provision_organisations(descriptions, arguments)
+        _set_process_counts(descriptions, layout, arguments.directory)
     except (BenchmarkError, OSError) as error:
         sys.exit(f"error: {error}")
     _write_cluster_file(descriptions, arguments.directory)

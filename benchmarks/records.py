@@ -15,7 +15,10 @@ NEVER = math.inf
 
 
 class SearchRecord(Struct, array_like=True, gc=False):
-    """`origin` is a site number. A probe has no `scheduled_time`: it is checked, but not timed."""
+    """`origin` is a site number.
+
+    A probe, and the slower attempt of a hedged search, have no `scheduled_time`: they are only checked.
+    """
 
     query: Query
     origin: int
@@ -24,6 +27,7 @@ class SearchRecord(Struct, array_like=True, gc=False):
     receive_time: float
     status: int
     body: bytes
+    is_hedge: bool = False
 
 
 class WriteRecord(Struct, array_like=True, gc=False):

@@ -65,6 +65,8 @@ def create_report(
 ) -> Report:
     options, timings = window.options, analysis.timings
     timed = timings[timings["offset"] >= 0]
+    first_attempts = timed[~timed["is_hedge"]]
+    hedge_count = int((timings["is_hedge"] & (timings["send"] >= window.start_time)).sum())
     series = LatencySeries(timed["offset"], timed["latency"])
     migrated = timings["receive"][timings["version"] > window.initial_version]
     cutover_s = float(migrated.min() - window.start_time) if len(migrated) else None
@@ -87,7 +89,7 @@ def create_report(
         cutover_s=cutover_s,
         cutover_latency=compute_percentiles(series.select_interval(cutover_s - 5, 10)) if cutover_s else None,
         overload=overload,
-        send_lag=compute_percentiles(timed["send"] - window.start_time - timed["offset"]),
+        send_lag=compute_percentiles(first_attempts["send"] - window.start_time - first_attempts["offset"]),
         put_latency=compute_percentiles([put.acknowledge_time - put.send_time for put in puts]),
         delete_latency=compute_percentiles([each.acknowledge_time - each.send_time for each in deletes]),
         failed_write_count=sum(write.acknowledge_time == NEVER for write in writes),
@@ -100,7 +102,8 @@ def create_report(
         recall_at_100=accuracy.recall_at_100,
         max_score_error=accuracy.max_score_error,
         ndcg_at_10={name: compute_mean(values) for name, values in analysis.ndcg.items()},
-        hedge_extra_load=_compute_hedge_load(window.counters),
+        hedge_extra_load={"searches": hedge_count / max(len(timed), 1)}
+        | _compute_hedge_load(window.counters),
         cpu_ms_per_query=_compute_cpu_cost(window, len(timed)),
         index_bytes_per_document_replica=(
             window.index_bytes / window.dataset.document_count / _REPLICA_COUNT

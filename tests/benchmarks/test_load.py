@@ -12,6 +12,7 @@ import pytest
 
 from benchmarks.api import wait_until
 from benchmarks.faults import pause_at_random
+from benchmarks.hedged_client import HedgedClient
 from benchmarks.http_client import NO_RESPONSE, ConnectionPool, Request, format_request
 from benchmarks.profiles import PROFILES, RunOptions
 from benchmarks.resources import ResourceMonitor
@@ -52,6 +53,32 @@ async def serve_connection(reader, writer):
         pass
     finally:
         writer.close()
+
+
+class RecordingPool:
+    def __init__(self):
+        self.requests = asyncio.Queue()
+        self.send_request = self.requests.put_nowait
+
+
+@pytest.mark.parametrize(("hedge_status", "expected_results"), [(200, [True, False]), (429, [False, True])])
+def test_hedged_search_has_one_result_and_reports_both_attempts(monkeypatch, hedge_status, expected_results):
+    async def send_searches():
+        pools, attempts = [RecordingPool(), RecordingPool()], []
+        client = HedgedClient(pools)
+        client.send_search(lambda index: b"%d" % index, 0, attempts.append)
+        first, hedge = [await pool.requests.get() for pool in pools]
+        assert (first.message, hedge.message, client.open_attempt_count) == (b"0", b"1", 2)
+        hedge.callback(hedge_status, b"")
+        first.callback(200, b"")
+        client.send_search(lambda index: b"", 0, attempts.append)
+        assert [pool.requests.qsize() for pool in pools] == [0, 1]
+        return attempts
+
+    monkeypatch.setattr("tenbridge.client.hedging.INITIAL_HEDGE_DELAY_S", 0.001)
+    attempts = asyncio.run(send_searches())
+    assert [each.is_hedge for each in attempts] == [True, False]
+    assert [each.is_result for each in attempts] == expected_results
 
 
 def test_client_handles_fragments_queueing_disconnects_and_timeouts():

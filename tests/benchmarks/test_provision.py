@@ -4,28 +4,41 @@ import pytest
 
 from benchmarks.cluster import BenchmarkError
 from benchmarks.ground_truth import find_truth_paths, get_truth_path
+from benchmarks.layout import Sizing, create_layout
 from benchmarks.parallel import Part
 from benchmarks.profiles import PROFILES
 from benchmarks.provision import describe_organisations, list_assignments
 from benchmarks.resources import sum_usage
 
 DATASET = PROFILES["consortium"].dataset
-HOSTS = [f"host-{index}" for index in range(157)]
+LAYOUT = create_layout(DATASET, Sizing(3_000))
+HOSTS = [f"host-{index}" for index in range(193)]
 
 
-def test_large_sites_get_more_nodes_and_busy_sites_a_gateway_host():
-    descriptions = describe_organisations(DATASET, HOSTS, 15_000_000, 0.05)
-    assert [len(descriptions[name]["nodes"]) for name in ("site-00", "site-39")] == [6, 3]
+def test_large_sites_get_more_nodes_and_busy_sites_gateway_hosts():
+    descriptions = describe_organisations(LAYOUT, HOSTS)
+    assert [len(descriptions[name]["nodes"]) for name in ("site-00", "site-02", "site-39")] == [9, 6, 3]
     rows = [row.split() for row in list_assignments(descriptions)]
-    assert [host for host, name, *_ in rows if "node" in name or "coordinator" in name] == HOSTS[:153]
-    assert [host for host, name, *_ in rows if "gateway" in name][:5] == [*HOSTS[153:], "host-29"]
-    assert ["host-7", "site-01-node-1", "1", "2/6"] in rows
-    assert ["host-149", "site-39-gateway-0", "-", "-"] in rows
+    assert [host for host, name, *_ in rows if "node" in name or "coordinator" in name] == HOSTS[:165]
+    assert [host for host, name, *_ in rows if "gateway" in name][:29] == [*HOSTS[165:], "host-85"]
+    assert ["host-10", "site-01-node-1", "1", "2/9"] in rows
+    assert ["host-161", "site-39-gateway-1", "-", "-"] in rows
+
+
+def test_every_site_has_two_gateway_hosts_and_the_cores_for_every_query():
+    assert {len(set(site.gateway_indexes)) for site in LAYOUT.sites} == {2}
+    assert {machine.core_count for machine in LAYOUT.machines if machine.role == "node"} == {3, 4}
+    assert sum(machine.core_count for machine in LAYOUT.machines) <= 572
+
+
+def test_gateways_of_a_single_site_carry_its_peak_without_one():
+    (site,) = create_layout(PROFILES["site"].dataset, Sizing(3_000)).sites
+    assert (len(site.gateway_indexes), site.gateway_process_count) == (4, 4)
 
 
 def test_too_few_hosts_are_refused():
-    with pytest.raises(BenchmarkError, match="needs 157 hosts, got 156"):
-        describe_organisations(DATASET, HOSTS[1:], 15_000_000, 0.05)
+    with pytest.raises(BenchmarkError, match="needs 193 hosts, got 192"):
+        describe_organisations(LAYOUT, HOSTS[1:])
 
 
 def test_parts_cover_every_index_once():

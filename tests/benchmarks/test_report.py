@@ -33,6 +33,7 @@ def create_example_report(
     timings["offset"] = timings["send"] = timings["receive"] = offsets
     timings["latency"] = np.where(np.arange(len(offsets)) < miss_count, NEVER, latency_s)
     timings["version"] = np.where(offsets < 12, 1, new_version)
+    timings["is_hedge"][-10:] = True
     window = Window(
         dataset=PROFILES["machine"].dataset,
         options=RunOptions(rate=100, **options),
@@ -57,7 +58,7 @@ def test_valid_run_meets_the_target():
     report = create_example_report(miss_count=2)
     assert report.meets_target() and not report.deviations
     assert (report.cutover_s, report.cutover_latency.count) == (12, 1_000)
-    assert report.hedge_extra_load == {"shard_scans": 0.02}
+    assert report.hedge_extra_load == {"searches": 0.005, "shard_scans": 0.02}
     assert format_report(report).endswith("yes")
 
 

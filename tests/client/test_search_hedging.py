@@ -94,16 +94,40 @@ def test_only_approximate_searches_with_several_urls_are_hedged(url_count, exact
     assert isinstance(step, Hedge) == expected
 
 
-def test_delay_follows_the_latency_and_ignores_rare_stalls():
-    hedger = hedging.SearchHedger()
-    for latency_s in [0.2] * 95 + [5] * 5:
+@pytest.mark.parametrize(("slow_count", "expected_s"), [(5, 0.3), (20, 5)])
+def test_delay_follows_the_latency_and_ignores_rare_stalls(slow_count, expected_s):
+    hedger = hedging.SearchHedger(hedging.ServerOrder(2))
+    for latency_s in [0.2] * (100 - slow_count) + [5] * slow_count:
         hedger.record_search(latency_s)
-    assert hedger.compute_delay() == pytest.approx(0.3)
+    assert hedger.compute_delay() == pytest.approx(expected_s)
+
+
+def test_late_search_moves_the_next_searches_before_any_answer():
+    session = Session(URLS, "t", 60, 5, 120)
+    assert next(search(session, "q")).request_hedge()
+    assert next(next(search(session, "q")).attempts[0]).url.port == 2
+
+
+def test_answers_of_earlier_searches_do_not_move_searches_back():
+    order = hedging.ServerOrder(2)
+    order.record_late_search(0)
+    order.record_answer(0, 0)
+    order.record_late_search(0)
+    assert order.list_indexes() == [1, 0]
+
+
+def test_silent_gateway_gets_searches_again_only_after_it_has_answered():
+    order = hedging.ServerOrder(2)
+    order.record_answer(1, 0)
+    order.record_late_search(1)
+    assert order.list_indexes() == [1, 0]
+    order.record_answer(0, 1)
+    assert order.list_indexes() == [0, 1]
 
 
 def test_hedges_are_limited_to_a_share_of_the_searches():
-    hedger, hedge_count = hedging.SearchHedger(), 0
+    hedger, hedge_count = hedging.SearchHedger(hedging.ServerOrder(2)), 0
     for _ in range(1000):
-        hedge_count += hedger.spend_budget()
+        hedge_count += hedger.request_hedge(0)
         hedger.record_search(1)
     assert 100 <= hedge_count <= 110

@@ -108,7 +108,7 @@ class SyncDriver(BaseClient):
     def _run_hedge(self, step: Hedge) -> dict[int, AttemptResult]:
         """A blocking read cannot be cancelled, so the slower attempt runs until its response or timeout."""
         indexes = {self._start_attempt(step.attempts[0]): 0}
-        if futures.wait(indexes, step.delay_s).not_done and step.spend_budget():
+        if futures.wait(indexes, step.delay_s).not_done and step.request_hedge():
             indexes[self._start_attempt(step.attempts[1])] = 1
         results = {}
         for future in futures.as_completed(indexes):
@@ -181,7 +181,7 @@ class AsyncDriver(BaseClient):
         results: dict[int, AttemptResult] = {}
         try:
             _, pending = await asyncio.wait(indexes, timeout=step.delay_s)
-            if pending and step.spend_budget():
+            if pending and step.request_hedge():
                 indexes[asyncio.create_task(self._run_operation(step.attempts[1]))] = 1
             while indexes and not any(step.is_decisive(*item) for item in results.items()):
                 done, _ = await asyncio.wait(indexes, return_when=asyncio.FIRST_COMPLETED)

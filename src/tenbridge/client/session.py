@@ -17,7 +17,7 @@ from typing import Any, NamedTuple, TypeVar
 
 import httpx
 
-from tenbridge.client.hedging import SearchHedger
+from tenbridge.client.hedging import SearchHedger, ServerOrder
 from tenbridge.client.pacing import BatchPacer
 from tenbridge.client.process_local import ProcessLocal
 from tenbridge.client.responses import decode_content, decode_response
@@ -67,7 +67,7 @@ class Sleep(NamedTuple):
 
 
 class Hedge(NamedTuple):
-    """Runs the first of `attempts` and, if it outlasts `delay_s` and `spend_budget()` is true, the second.
+    """Runs the first of `attempts` and, if it outlasts `delay_s` and `request_hedge()` is true, the second.
 
     The step ends when they have finished, or at the first decisive result. Its result maps the indexes of
     the finished attempts to their results.
@@ -75,7 +75,7 @@ class Hedge(NamedTuple):
 
     attempts: "Sequence[Operation[AttemptResult]]"
     delay_s: float
-    spend_budget: Callable[[], bool]
+    request_hedge: Callable[[], bool]
 
     @staticmethod
     def is_decisive(index: int, result: "AttemptResult") -> bool:
@@ -143,8 +143,8 @@ class Session:
         self._version_lock = ProcessLocal(threading.Lock)
         self.document_pacer = BatchPacer()
         self._urls = [_check_url(url) for url in urls]
-        self._preferred_index = 0
-        self._hedger = ProcessLocal(SearchHedger)
+        self._order = ServerOrder(len(self._urls))
+        self._hedger = ProcessLocal(partial(SearchHedger, self._order))
         self._has_reached_server = False
         self._token = token
         self._wrap_call = wrap_call
@@ -156,7 +156,7 @@ class Session:
         return len(self._urls)
 
     def prefer_next_server(self) -> None:
-        self._preferred_index = (self._preferred_index + 1) % len(self._urls)
+        self._order.prefer_next_server()
 
     def accept_versions(self, versions: Sequence[int]) -> bool:
         """Raise `min_version` to the newest of `versions`. Return False if one was below it already."""
@@ -179,28 +179,27 @@ class Session:
             return (yield from self._retry_call(call, bytes))
 
     def _retry_call(self, call: Call, decode: Callable[[bytes], T]) -> Operation[T]:
-        """Try every server, starting with the last that answered; then back off and repeat."""
+        """Try every server, starting with the preferred one; then back off and repeat."""
         start_time = time.monotonic()
         backoff_delays_s = generate_backoff_delays()
         has_warned = False
         while True:
             errors = []
-            first_index = self._preferred_index
-            indexes = [*range(first_index, len(self._urls)), *range(first_index)]
+            indexes = self._order.list_indexes()
             attempts = [self._send_request(self._urls[index] + call.path, call, decode) for index in indexes]
-            results: dict[int, T | TenbridgeError] = (
-                (yield from self._hedge_attempts(attempts[:2])) if call.is_hedged and attempts[1:] else {}
-            )
+            results: dict[int, T | TenbridgeError] = {}
+            if call.is_hedged and attempts[1:]:
+                results = yield from self._hedge_attempts(attempts[:2], indexes[0])
             for offset, result in results.items():
                 if not isinstance(result, TenbridgeError):
-                    self._preferred_index = indexes[offset]
+                    self._order.record_answer(indexes[offset], indexes[0])
                     return result
             for offset, attempt in enumerate(attempts):
                 result = results[offset] if offset in results else (yield from attempt)
                 if isinstance(result, TenbridgeError) and _allows_failover(result):
                     errors.append(result)
                     continue
-                self._preferred_index = indexes[offset]
+                self._order.record_answer(indexes[offset], indexes[0])
                 if isinstance(result, TenbridgeError):
                     raise result
                 return result
@@ -220,10 +219,11 @@ class Session:
             yield Sleep(delay_s)
 
     def _hedge_attempts(
-        self, attempts: list[Operation[AttemptResult]]
+        self, attempts: list[Operation[AttemptResult]], first_index: int
     ) -> Operation[dict[int, AttemptResult]]:
         hedger, start_time = self._hedger.get_value(), time.monotonic()
-        results: dict[int, AttemptResult] = yield Hedge(attempts, hedger.compute_delay(), hedger.spend_budget)
+        request_hedge = partial(hedger.request_hedge, first_index)
+        results: dict[int, AttemptResult] = yield Hedge(attempts, hedger.compute_delay(), request_hedge)
         if not all(isinstance(result, TenbridgeError) for result in results.values()):
             hedger.record_search(time.monotonic() - start_time)
         return results
