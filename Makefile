@@ -14,7 +14,7 @@ LOWEST_TESTS ?= tests/audit/test_audit_log.py \
 	tests/integrations tests/loading/test_parquet.py tests/security/test_oidc.py \
 	tests/storage/test_database.py tests/training/test_secure_aggregation.py tests/transport tests/web
 
-.PHONY: install demo test test-lowest-versions test-sanitizers lint format
+.PHONY: install demo test test-lowest-versions test-sanitizers lint format schema release-schema
 
 install: .venv/installed
 
@@ -52,3 +52,9 @@ lint: install
 format: install
 	$(BIN)/ruff format .
 	$(BIN)/ruff check --fix .
+
+schema: install
+	$(BIN)/python -m tests.formats.schema
+
+release-schema: install
+	$(BIN)/python -m tests.formats.schema release

@@ -44,6 +44,19 @@ class ConfigurationError(TenbridgeError):
     code = "invalid_configuration"
 
 
+class NewerDataError(ConfigurationError):
+    """Data has a feature level that this release does not support."""
+
+    code = "newer_data"
+
+
+class FeatureLevelError(TenbridgeError):
+    """A request needs a feature level that a process does not support, or that the site has not finalised."""
+
+    code = "feature_level"
+    http_status = 409
+
+
 class AuthenticationError(TenbridgeError):
     code = "unauthenticated"
     http_status = 401

@@ -11,7 +11,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec import inspect
 
-from tenbridge.errors import CorruptionError, TenbridgeError
+from tenbridge.errors import CorruptionError, FeatureLevelError, TenbridgeError
 from tenbridge.protocol.method import Caller
 from tenbridge.protocol.search import SEARCH_SITE, QueryBatch, SearchOptions, SiteRequest
 from tenbridge.replication.messages import Message, decode_messages
@@ -23,7 +23,7 @@ from tests.support import wait_until
 MUTATIONS_PER_DECODER = 1_500
 MUTATIONS_PER_HANDLER = 1_500
 # The transport turns exactly these into an error reply.
-DECODING_ERRORS = (ValueError, RecursionError)
+DECODING_ERRORS = (ValueError, RecursionError, FeatureLevelError)
 
 DECODERS = {
     **{f"{name}-request": method.decode_request for name, method in list_methods().items()},

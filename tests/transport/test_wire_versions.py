@@ -34,9 +34,8 @@ def test_newest_common_version_is_used(
         await testbed.start_server("a-0", echo_request)
         offer_versions(client_versions)
         peer = testbed.create_network("a-1").get_peer("a-0")
-        assert peer.get_wire_version(ECHO) == 4
         assert await peer.call(ECHO, b"", 30) == b"a-1"
-        assert peer.get_wire_version(ECHO) == expected_version
+        assert [each.wire_version for each in peer.list_connections()] == [expected_version]
 
     run_scenario(scenario)
 

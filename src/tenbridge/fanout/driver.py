@@ -6,22 +6,19 @@ from collections.abc import Callable, Iterable
 from functools import partial
 from typing import Generic
 
-import msgspec
-
 from tenbridge.clock import read_clock
 from tenbridge.config import SiteEntry
 from tenbridge.errors import TenbridgeError
 from tenbridge.fanout.routing import HedgePolicy, Route, Target
 from tenbridge.fanout.state import Attempt, Fanout, Subrequest, UnitT, classify_error
 from tenbridge.loop_lag import TIMER_RESOLUTION_S
+from tenbridge.protocol.feature_levels import encode_message
 from tenbridge.protocol.method import Empty, Method, ReplyT, RequestT
 from tenbridge.protocol.search import PING_SEARCH, PingReply
 from tenbridge.transport.network import Network, Peer
 
 _LATE_TIMER_S = 3 * TIMER_RESOLUTION_S
 _PING_TIMEOUT_S = 60.0
-
-_encode = msgspec.msgpack.Encoder().encode
 
 
 class FanoutDriver(Fanout[UnitT], Generic[UnitT, ReplyT]):
@@ -73,7 +70,7 @@ class FanoutDriver(Fanout[UnitT], Generic[UnitT, ReplyT]):
         self, attempt: Attempt[UnitT], method: Method[RequestT, ReplyT], request: RequestT
     ) -> Callable[[], object]:
         """Implement `send_attempt` for a remote target."""
-        return self.send_body(attempt, method, _encode(request))
+        return self.send_body(attempt, method, encode_message(request))
 
     def send_body(
         self, attempt: Attempt[UnitT], method: Method[RequestT, ReplyT], body: bytes
@@ -130,7 +127,7 @@ def create_peer_target(peer: Peer) -> Target:
         nonlocal is_ping_outstanding
         if not is_ping_outstanding:
             is_ping_outstanding = True
-            peer.start_call(PING_SEARCH, _encode(Empty()), _PING_TIMEOUT_S, finish_ping)
+            peer.start_call(PING_SEARCH, encode_message(Empty()), _PING_TIMEOUT_S, finish_ping)
 
     target = Target(peer.name, peer, send_ping)
     return target

@@ -31,6 +31,7 @@ _FAILURES_BY_ERROR_CODE: dict[str, Failure] = {
     "unreachable": "unreachable",
     "incompatible": "incompatible",
     "unsupported_method": "incompatible",
+    "feature_level": "incompatible",
     "timeout": "timeout",
     "overloaded": "overloaded",
     "permission_denied": "refused",

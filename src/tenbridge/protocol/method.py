@@ -6,6 +6,8 @@ from typing import Generic, Literal, TypeVar
 
 import msgspec
 
+from tenbridge.protocol.feature_levels import FIRST_LEVEL, MessageDecoder
+
 RequestT = TypeVar("RequestT")
 ReplyT = TypeVar("ReplyT")
 
@@ -53,10 +55,12 @@ class Method(Generic[RequestT, ReplyT]):
         callers: Caller,
         *,
         bulk: bool = False,
+        since_level: int = FIRST_LEVEL,
     ) -> None:
         self.name = name
         self.code = zlib.crc32(name.encode())
         self.callers = callers
         self.bulk = bulk
-        self.decode_request = msgspec.msgpack.Decoder(request_type).decode
-        self.decode_reply = msgspec.msgpack.Decoder(reply_type).decode
+        self.since_level = since_level
+        self.decode_request = MessageDecoder(request_type).decode
+        self.decode_reply = MessageDecoder(reply_type).decode

@@ -7,6 +7,7 @@ from typing import NamedTuple
 import msgspec
 
 from tenbridge.protocol.configuration import Configuration
+from tenbridge.protocol.feature_levels import encode_record
 
 logger = logging.getLogger(__name__)
 
@@ -193,7 +194,7 @@ def answer_without_replica(message: Message) -> Message | None:
     return None
 
 
-encode_messages = msgspec.msgpack.Encoder().encode
+encode_messages = encode_record
 _decode_all = msgspec.msgpack.Decoder(list[Message]).decode
 _decode_one = msgspec.msgpack.Decoder(Message).decode
 

@@ -8,10 +8,13 @@ import msgspec
 
 from tenbridge.errors import CorruptionError, IncompatiblePeerError, TenbridgeError, restore_error
 from tenbridge.limits import MAX_FRAME_BYTES
+from tenbridge.protocol.feature_levels import FIRST_LEVEL, SUPPORTED_LEVEL
 
 # The wire versions by ALPN name. A server selects its first that the client offers, so the newest is first.
-# A release also lists its predecessor's version, and sends a peer only what `Peer.get_wire_version` allows.
-WIRE_VERSIONS = {"tenbridge/4": 4}
+# Feature level 1 has version 4. Releases that are more than one level apart have no common version.
+WIRE_VERSIONS = {
+    f"tenbridge/{level + 3}": level + 3 for level in (SUPPORTED_LEVEL, max(SUPPORTED_LEVEL - 1, FIRST_LEVEL))
+}
 
 # Body length, kind, method code, call id, timeout in seconds, clock. A request carries the sender's clock.
 # A reply carries that clock plus the service time, from which the caller derives the network round trip.

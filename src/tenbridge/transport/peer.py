@@ -7,14 +7,13 @@ import ssl
 from collections.abc import Callable
 from typing import Any
 
-import msgspec
-
 from tenbridge.clock import read_clock
 from tenbridge.config import split_address
 from tenbridge.errors import (
     AuthenticationError,
     CorruptionError,
     DeadlineExceededError,
+    FeatureLevelError,
     IncompatiblePeerError,
     OverloadedError,
     RequestTooLargeError,
@@ -22,6 +21,7 @@ from tenbridge.errors import (
     UnreachableError,
 )
 from tenbridge.limits import MAX_FRAME_BYTES
+from tenbridge.protocol.feature_levels import encode_message
 from tenbridge.protocol.forwarding import PING_NODE
 from tenbridge.protocol.method import Empty, Identity, Method, ReplyT, RequestT
 from tenbridge.resolver import open_connection
@@ -35,7 +35,6 @@ from tenbridge.transport.frames import (
     NOTIFICATION,
     REPLY,
     REQUEST,
-    WIRE_VERSIONS,
     decode_error,
 )
 
@@ -45,8 +44,6 @@ MAX_UNSENT_CALLS = 1_024
 # Bounds the kernel's SYN backoff, so that a healed partition is noticed promptly.
 SYN_TIMEOUT_S = 3.0
 PING_TIMEOUT_S = 2.0
-
-_encode = msgspec.msgpack.Encoder().encode
 
 
 class ClientConnection(Connection):
@@ -86,6 +83,8 @@ class ClientConnection(Connection):
             peer.record_round_trip(now - clock)
         try:
             result = method.decode_reply(body) if kind == REPLY else decode_error(body)
+        except FeatureLevelError as error:
+            result = error
         except (ValueError, RecursionError) as error:
             result = CorruptionError(f"malformed reply to method={method.name} from {peer.name}: {error}")
         callback(result)
@@ -205,11 +204,6 @@ class Peer:
         self._channels = [Channel(self, trust_store, context, is_bulk) for is_bulk in (False, True)]
         self._call_ids = itertools.count(2, 2)
 
-    def get_wire_version(self, method: Method[Any, Any]) -> int:
-        """Return the version for a call that starts now. A call that awaits a handshake needs the oldest."""
-        connection = self._channels[method.bulk].connection
-        return min(WIRE_VERSIONS.values()) if connection is None else connection.wire_version
-
     def record_round_trip(self, sample_s: float) -> None:
         """Queueing only adds to a sample, so the estimate follows low samples fast and high ones slowly."""
         excess_s = sample_s - self.round_trip_s
@@ -225,7 +219,7 @@ class Peer:
         now = read_clock()
         if self._ping_time <= self.last_receive_time:
             self._ping_time = now
-            self.start_call(PING_NODE, _encode(Empty()), PING_TIMEOUT_S, lambda _: None)
+            self.start_call(PING_NODE, encode_message(Empty()), PING_TIMEOUT_S, lambda _: None)
         return now - self._ping_time > PING_TIMEOUT_S
 
     def connect(self) -> None:
@@ -301,7 +295,7 @@ class Peer:
             if not future.done():
                 future.set_result(result)
 
-        call_id = self.start_call(method, _encode(request), timeout_s, set_result)
+        call_id = self.start_call(method, encode_message(request), timeout_s, set_result)
         timer = loop.call_later(timeout_s, set_result, None)
         try:
             result = await future
@@ -322,5 +316,5 @@ class Peer:
         if connection is None:
             channel.start()
         elif not connection.is_congested:
-            body = _encode(request)
+            body = encode_message(request)
             connection.send_frame(HEADER.pack(len(body), NOTIFICATION, method.code, 0, 0, read_clock()), body)

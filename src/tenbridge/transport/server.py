@@ -8,8 +8,6 @@ from contextlib import suppress
 from functools import partial
 from typing import Any
 
-import msgspec
-
 from tenbridge.clock import read_clock
 from tenbridge.errors import (
     CorruptionError,
@@ -21,6 +19,7 @@ from tenbridge.errors import (
     UnavailableError,
     UnsupportedMethodError,
 )
+from tenbridge.protocol.feature_levels import encode_message
 from tenbridge.protocol.method import Identity, Method, classify_caller
 from tenbridge.security.tls import TrustStore
 from tenbridge.transport.connection import Connection
@@ -31,7 +30,6 @@ logger = logging.getLogger(__name__)
 
 MAX_CALLS_PER_CONNECTION = 4_096
 
-_encode = msgspec.msgpack.Encoder().encode
 # The event loop holds only weak references to tasks.
 _running_tasks: set[asyncio.Task[None]] = set()
 
@@ -57,7 +55,7 @@ class IncomingCall:
         return self._call_id in self._connection.calls
 
     def reply(self, message: object) -> None:
-        self._finish_call(REPLY, _encode(message))
+        self._finish_call(REPLY, encode_message(message))
 
     def fail(self, error: TenbridgeError) -> None:
         self._finish_call(ERROR, encode_error(error))

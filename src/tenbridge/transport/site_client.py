@@ -8,8 +8,6 @@ from contextlib import suppress
 from copy import copy
 from typing import Any, NamedTuple
 
-import msgspec
-
 from tenbridge.clock import read_clock
 from tenbridge.config import SiteEntry
 from tenbridge.errors import (
@@ -19,6 +17,7 @@ from tenbridge.errors import (
     TenbridgeError,
     UnreachableError,
 )
+from tenbridge.protocol.feature_levels import encode_message
 from tenbridge.protocol.forwarding import FORWARD_CALL, PING_NODE, ForwardRequest
 from tenbridge.protocol.method import Empty, Method, ReplyT, RequestT
 from tenbridge.protocol.placement import SitePlacement, create_placement
@@ -181,7 +180,7 @@ async def _call_with_failover(
     is_concurrent: bool = False,
 ) -> ReplyT:
     deadline = read_clock() + timeout_s
-    body = msgspec.msgpack.encode(request)
+    body = encode_message(request)
     size_delay_s = min(len(body) * DELAY_S_PER_BYTE, MAX_SIZE_DELAY_S)
     results: asyncio.Queue[tuple[_Route, ReplyT | TenbridgeError]] = asyncio.Queue()
     attempts: dict[_Route, int] = {}
@@ -202,7 +201,7 @@ async def _call_with_failover(
         if leader.detect_silence() if _Route(leader) in attempts else _Route(leader) in unreachable_routes:
             forward_method: Method[Any, Any] = copy(FORWARD_CALL)
             forward_method.decode_reply = method.decode_reply
-            forward_body = msgspec.msgpack.encode(ForwardRequest(leader.name, method.code, body))
+            forward_body = encode_message(ForwardRequest(leader.name, method.code, body))
             start_attempt(_Route(follower, is_forwarded=True), forward_method, forward_body)
 
     try:

@@ -5,7 +5,6 @@ import logging
 from collections.abc import Callable
 from dataclasses import dataclass
 
-import msgspec
 from msgspec.structs import replace
 
 from tenbridge.clock import read_clock
@@ -17,6 +16,7 @@ from tenbridge.gateway.search.metrics import SearchMetrics
 from tenbridge.gateway.search.outcome import Outcome, SiteResults
 from tenbridge.gateway.search.sites import SiteRoutes
 from tenbridge.gateway.search.versions import VersionTracker
+from tenbridge.protocol.feature_levels import encode_message
 from tenbridge.protocol.search import (
     SEARCH_SITE,
     SEARCH_SITE_BULK,
@@ -39,8 +39,6 @@ UNRESPONSIVE_TIMEOUT_FRACTION = 0.1
 OVERDUE_TIMEOUT_FRACTION = 0.75
 # The turns of the event loop from a batch's deadline to its responses.
 RESPONSE_TURN_COUNT = 4
-
-_encode = msgspec.msgpack.Encoder().encode
 
 
 @dataclass(frozen=True, slots=True)
@@ -150,7 +148,9 @@ class Scatter(FlatFanout[SiteReply]):
             return body
         batch, origins = (create_probe(self._record), b"") if is_probed else (request.batch, request.origins)
         signed = versions.signed_record if lacks_record else None
-        body = _encode(SiteRequest(batch, signed, origins, tie, self._record.sequence, policy_revision))
+        body = encode_message(
+            SiteRequest(batch, signed, origins, tie, self._record.sequence, policy_revision)
+        )
         if tie is None:
             self._bodies[variant] = body
         return body

@@ -1,0 +1,167 @@
+"""Feature levels, which gate every change of a message, log command or stored record (docs/upgrades.md)."""
+
+from collections.abc import Iterator, Mapping
+from copy import copy
+from functools import cache
+from typing import Any, Generic, NamedTuple, TypeVar
+
+import msgspec
+from msgspec import Meta, Struct, inspect
+from msgspec.msgpack import Ext
+
+from tenbridge.errors import FeatureLevelError, NewerDataError
+
+T = TypeVar("T")
+
+FIRST_LEVEL = 1
+# The highest level that this release implements. It also works at the level below.
+SUPPORTED_LEVEL = 1
+
+_encode = msgspec.msgpack.Encoder().encode
+_decode_extension = msgspec.msgpack.Decoder(Ext).decode
+
+
+class Gate(NamedTuple):
+    level: int = FIRST_LEVEL
+    is_ignorable: bool = False
+
+
+def gate_field(level: int, *, is_ignorable: bool = False) -> Meta:
+    """Annotate a field that `level` adds. Its default must mean the behaviour of the level below.
+
+    An older process refuses a message with any other value, unless the field `is_ignorable`, like a figure.
+    """
+    return Meta(extra={"gate": Gate(level, is_ignorable)})
+
+
+def get_field_gate(field: inspect.Field) -> Gate:
+    extra = field.type.extra if isinstance(field.type, inspect.Metadata) else None
+    return (extra or {}).get("gate") or Gate()
+
+
+def get_struct_level(struct_type: type) -> int:
+    """A struct that a later level adds has the class attribute `since_level`."""
+    return getattr(struct_type, "since_level", FIRST_LEVEL)
+
+
+def find_structs(root: inspect.Type) -> Iterator[inspect.StructType | inspect.NamedTupleType]:
+    """Yield each struct and named tuple that a value of type `root` can contain, once."""
+    pending: list[object] = [root]
+    seen: set[type] = set()
+    while pending:
+        match item := pending.pop():
+            case inspect.StructType(cls=cls) | inspect.NamedTupleType(cls=cls):
+                if cls not in seen:
+                    seen.add(cls)
+                    pending += [field.type for field in item.fields]
+                    yield item
+            case inspect.Type():
+                pending += msgspec.structs.astuple(item)
+            case tuple():
+                pending += item
+
+
+@cache
+def _list_gated_fields(struct_type: type[Struct]) -> list[tuple[str, int, object]]:
+    """Return the name, level and default of each field that is gated, or can contain something gated."""
+
+    def is_gated(field: inspect.Field) -> bool:
+        return get_field_gate(field).level > FIRST_LEVEL
+
+    def can_contain_gate(field: inspect.Field) -> bool:
+        return any(
+            get_struct_level(each.cls) > FIRST_LEVEL or any(map(is_gated, each.fields))
+            for each in find_structs(field.type)
+        )
+
+    return [
+        (field.name, gate.level, field.default)
+        for field in next(find_structs(inspect.type_info(struct_type))).fields
+        if not (gate := get_field_gate(field)).is_ignorable and (is_gated(field) or can_contain_gate(field))
+    ]
+
+
+def compute_required_level(value: object) -> int:
+    """Return the lowest level at which all of `value` is understood. Nested encoded bytes are not read."""
+    if isinstance(value, Struct):
+        level = get_struct_level(type(value))
+        for name, field_level, default in _list_gated_fields(type(value)):
+            if (item := getattr(value, name)) != default:
+                level = max(level, field_level, compute_required_level(item))
+        return level
+    if isinstance(value, list | tuple | set | frozenset | dict):
+        items = value.values() if isinstance(value, Mapping) else value
+        return max(map(compute_required_level, items), default=FIRST_LEVEL)
+    return FIRST_LEVEL
+
+
+def _omit_unused_fields(value: Any) -> object:
+    """msgspec encodes all fields of an array, despite `omit_defaults`, and older readers refuse them."""
+    if isinstance(value, list | tuple):
+        return list(map(_omit_unused_fields, value))
+    if isinstance(value, dict):
+        return {key: _omit_unused_fields(item) for key, item in value.items()}
+    if not isinstance(value, Struct) or not (fields := _list_gated_fields(type(value))):
+        return value
+    items, config = msgspec.structs.asdict(value), value.__struct_config__
+    for name, level, default in reversed(fields):
+        if level > FIRST_LEVEL and items[name] == default and name == next(reversed(items)):
+            del items[name]
+        else:
+            items[name] = _omit_unused_fields(items[name])
+    if config.array_like:
+        return [*items.values()] if config.tag is None else [config.tag, *items.values()]
+    result = copy(value)
+    for name, item in items.items():
+        msgspec.structs.force_setattr(result, name, item)
+    return result
+
+
+def encode_gated_record(record: object) -> bytes:
+    return _encode(_omit_unused_fields(record))
+
+
+def encode_gated_message(message: object) -> bytes:
+    """Wrap a message of a later level in an extension with that code, which an older process refuses.
+
+    Without it, msgspec would drop unknown fields. The body carries the level, because a queued or forwarded
+    body can reach another release than that of the connection on which it was sent.
+    """
+    level, body = compute_required_level(message), encode_gated_record(message)
+    return body if level == FIRST_LEVEL else _encode(Ext(level, body))
+
+
+# Encodes every request and reply between processes.
+encode_message = _encode if SUPPORTED_LEVEL == FIRST_LEVEL else encode_gated_message
+# Encodes log commands and replication messages, whose readers all support the level of their shard.
+encode_record = _encode if SUPPORTED_LEVEL == FIRST_LEVEL else encode_gated_record
+
+
+class MessageDecoder(Generic[T]):
+    def __init__(self, message_type: type[T]) -> None:
+        self.type = message_type
+        self._decode = msgspec.msgpack.Decoder(message_type).decode
+
+    def decode(self, body: Any) -> T:
+        """Raises FeatureLevelError for a message of an unsupported level."""
+        try:
+            return self._decode(body)
+        except msgspec.ValidationError as error:
+            try:
+                extension = _decode_extension(body)
+            except msgspec.DecodeError:
+                raise error from None
+        if extension.code > SUPPORTED_LEVEL:
+            raise FeatureLevelError(
+                f"the message needs feature_level={extension.code}, but its recipient's release supports "
+                f"only {SUPPORTED_LEVEL}"
+            )
+        return self._decode(extension.data)
+
+
+def require_supported_level(level: int, subject: object) -> None:
+    if level > SUPPORTED_LEVEL:
+        raise NewerDataError(
+            f"{subject} has feature_level={level}, but this release supports only {SUPPORTED_LEVEL}; "
+            "a finalised upgrade cannot be undone, so install the newer release"
+        )
