@@ -1,9 +1,11 @@
 import asyncio
-from unittest.mock import AsyncMock, Mock
+from unittest.mock import AsyncMock, MagicMock, Mock
 
 import pytest
 
+from tenbridge.errors import VersionNotReadyError
 from tenbridge.node.state.data_loss import DataLossGuard
+from tenbridge.node.state.rollout import SiteControl
 from tenbridge.protocol.generations import get_first_term
 from tenbridge.storage.access_state import AccessState
 
@@ -35,3 +37,30 @@ def test_other_site_id_is_no_loss_after_a_downgrade(restore_time_ms, generation,
     guard._commit_closure = AsyncMock()
     asyncio.run(guard._verify_site_id(Mock(), "first upgrade"))
     assert guard._commit_closure.await_count == closure_count
+
+
+@pytest.mark.parametrize("hosts_shard_0", [False, True])
+def test_first_write_of_a_shard_waits_for_the_site_id(hosts_shard_0):
+    control_replica = Mock()
+    control_replica.state.control.access = access = AccessState()
+    shards = Mock(
+        replicas={0: control_replica} if hosts_shard_0 else {}, get_replica=lambda _: control_replica
+    )
+    site = Mock(
+        call_leader=AsyncMock(side_effect=lambda *_: access.site_id),
+        call_any=AsyncMock(return_value=access.policy),
+    )
+    guard = DataLossGuard(Mock(get_site=lambda _: site), shards, Mock())
+    control = SiteControl(MagicMock(), Mock(record=MagicMock()), Mock(), Mock(), guard, Mock())
+    control._require_initialized_site, control._adopt_site_record = Mock(), AsyncMock()
+    replica = Mock(shard=1, rows=Mock(row_count=0))
+
+    with pytest.raises(VersionNotReadyError, match="some shard"):
+        asyncio.run(control.update_shard_record(replica))
+    access.site_id = "0123456789abcdef"
+    asyncio.run(control.update_shard_record(replica))
+
+    site.call_leader.reset_mock()
+    replica.rows.row_count = 1
+    asyncio.run(control.update_shard_record(replica))
+    site.call_leader.assert_not_called()

@@ -4,8 +4,9 @@ No shard serves without a rollout record, so a loss is handled before the shard 
 lost some entries drops its record when its new generation starts; shard 0 closes the site in that same entry.
 
 A shard that has lost every copy looks like a new one. Shard 0 stores a *site id* once every shard has a
-record: another shard is lost if the id exists. Shard 0 is lost if another shard has a record, or if the
-record lists the site as initialized. The gateways store the id too, for records that predate that list.
+record: another shard is lost if the id exists, so its first write waits for the id. Shard 0 is lost if
+another shard has a record, or if the record lists the site as initialized. The gateways store the id too,
+for records that predate that list.
 """
 
 import asyncio
@@ -15,7 +16,7 @@ from collections.abc import Iterable
 from msgspec.structs import replace
 
 from tenbridge.clock import read_clock
-from tenbridge.errors import PermissionDeniedError, TenbridgeError, UnavailableError
+from tenbridge.errors import PermissionDeniedError, TenbridgeError, UnavailableError, VersionNotReadyError
 from tenbridge.node.state.shards import LocalShards, ShardReplica
 from tenbridge.protocol.data_loss import (
     CLOSE_SITE,
@@ -138,6 +139,15 @@ class DataLossGuard:
                 await require_chunk_links(self._site)
                 self._linked_closure_revision = policy.closure_revision
 
+    async def require_detectable_loss(self, replica: ShardReplica) -> None:
+        """Call it before a write. Without a site id, a shard that lost that write would count as new."""
+        if not replica.shard or replica.rows.row_count:
+            return
+        if 0 in self._shards.replicas and self._get_site_id():
+            return
+        if not await self._have_all_shards_started():
+            raise VersionNotReadyError("some shard of the site has not yet received its first model")
+
     async def detect_shard_loss(self, replica: ShardReplica, record: RolloutRecord) -> None:
         """Close the site if the shard has lost data. Call it before the shard adopts `record`."""
         await self._detect_missing_record(replica, record)
@@ -184,14 +194,17 @@ class DataLossGuard:
     async def _read_policy(self) -> SitePolicy:
         return await self._site.call_any(READ_POLICY, Empty(), CALL_TIMEOUT_S, 0)
 
+    async def _have_all_shards_started(self) -> bool:
+        site_id = await self._site.call_leader(0, VERIFY_SITE_ID, "", CALL_TIMEOUT_S)
+        return bool(site_id or (await self._read_policy()).loss_ids)
+
     async def _was_initialized(self, replica: ShardReplica, record: RolloutRecord) -> bool:
         if replica.record is not None:
             return False
         if replica.shard != 0:
             if (await self._site.call_any(READ_LOCAL_WITNESS, Empty(), CALL_TIMEOUT_S, 0)).record is None:
                 raise UnavailableError("shard 0 has no record, and may not yet know that it has lost data")
-            site_id = await self._site.call_leader(0, VERIFY_SITE_ID, "", CALL_TIMEOUT_S)
-            return bool(site_id or (await self._read_policy()).loss_ids)
+            return await self._have_all_shards_started()
         if (
             self._site.entry.name in record.list_initialized_sites()
             or replica.state.control.access.policy.loss_ids

@@ -140,6 +140,7 @@ class SiteControl:
         """Prepare a shard that this node leads for a write."""
         self._require_initialized_site(replica)
         await self._adopt_site_record(replica)
+        await self._loss_guard.require_detectable_loss(replica)
 
     async def _adopt_site_record(self, replica: ShardReplica) -> None:
         """Bring the slots of a shard that this node leads up to the site's record."""
