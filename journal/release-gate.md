@@ -133,5 +133,27 @@ It is not noise either: four sets of numbers differ by at most 0.02, and the dec
 the limit is about 0.26. After a rejection the next round returns to the best version and halves the step, which explains that it can pass. So a large consortium
 reaches this limit after six to nine rounds on this corpus, and should then expect further rejections. The run's earlier evaluations were not kept.
 
-The gate is unchanged, because dense ranking is what a site without `send_terms` gets. The remedy belongs in training, for example
-pairs with invented numbers, which would keep the weight of digits. That was not tried.
+### The gate was wrong
+
+A second simulation (40 sites, 5,000 pairs each, one run, every candidate accepted) scored what users get, as the MRR of 500 queries among 10,000 unseen documents.
+
+| Round | 0 | 1 | 3 | 5 | 6 | 9 | 12 |
+|---|---|---|---|---|---|---|---|
+| The gate's dense probes | 0.338 | 0.464 | 0.344 | 0.271 | **0.252** | **0.224** | **0.217** |
+| Queries like the training pairs, dense | 0.277 | 0.491 | 0.698 | 0.767 | 0.782 | 0.792 | 0.780 |
+| The same, hybrid | 0.920 | 0.949 | 0.953 | 0.956 | 0.958 | 0.959 | 0.956 |
+| A number alone, dense | 0.042 | 0.058 | 0.034 | 0.019 | 0.016 | 0.016 | 0.017 |
+| An invented name alone, dense | 0.090 | 0.104 | 0.054 | 0.037 | 0.031 | 0.023 | 0.025 |
+| Both, hybrid | 1 | 1 | 1 | 1 | 1 | 1 | 1 |
+| That name with both words misspelt, hybrid | 0.029 | 0.023 | 0.022 | 0.022 | 0.022 | 0.022 | 0.021 |
+
+The former rule rejects every round from the sixth (bold). It protected a search that no version can serve: even untrained, dense ranking finds a number among 10,000 long documents with an MRR of 0.04.
+The probes look better only because they have 128 short texts. Identifier hits come from the term index under either ranking, also without `send_terms`, which the earlier decision had overlooked.
+
+| Option | Verdict |
+|---|---|
+| Train on invented numbers | Measured earlier: the [probes got worse](hashed-encoder-training.md#convergence-with-many-sites) |
+| Score both checks under the default ranking | The lexical part would hide a collapsed table, which only the probes reveal where no site holds out pairs |
+| **Compare with the origin under the default ranking, and with the base densely** | Chosen. All twelve rounds pass. The largest fall in one round was 15%, against the limit of 20%. |
+
+With `lexical_weight=0` the default ranking is dense, so such a consortium keeps the former limit.

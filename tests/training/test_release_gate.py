@@ -183,7 +183,10 @@ def test_first_round_on_a_small_vocabulary_keeps_identifier_search(site_count):
     assert evaluation["identifier_candidate_mrr"] > 0.88 * evaluation["identifier_base_mrr"]
 
 
-def test_gradual_decline_of_identifier_search_is_rejected():
+@pytest.mark.parametrize(("lexical_weight", "is_rejected"), [(0.0, True), (4.0, False)])
+def test_gradual_decline_of_identifier_search_is_rejected_only_in_the_default_ranking(
+    lexical_weight, is_rejected
+):
     """Each version shrinks the embeddings that no sampled text uses, so held-out scores stay equal."""
     pairs = create_sample(0, 20).pairs
     texts = [document for _, document in pairs]
@@ -193,8 +196,8 @@ def test_gradual_decline_of_identifier_search_is_rejected():
     scales = np.repeat(np.where(is_used, 1, 0.9), 64).astype(np.float32)
 
     def evaluate_round(base, candidate):
-        report = evaluate_candidate(base, reference, candidate, sample, WEIGHTS, origin=reference)
-        return decide_release([report], WEIGHTS, TOLERANCE).rejection_reason
+        report = evaluate_candidate(base, reference, candidate, sample, [lexical_weight], origin=reference)
+        return decide_release([report], [lexical_weight], TOLERANCE).rejection_reason
 
     reasons = []
     for _ in range(15):
@@ -203,7 +206,9 @@ def test_gradual_decline_of_identifier_search_is_rejected():
         base = candidate
     assert evaluate_round(reference, base).startswith("identifier_mrr fell")
     assert reasons[0] is None
-    assert any(reason and reason.startswith("origin_identifier_mrr fell") for reason in reasons)
+    assert (
+        any(reason and reason.startswith("origin_identifier_mrr fell") for reason in reasons) == is_rejected
+    )
 
 
 @pytest.mark.parametrize(

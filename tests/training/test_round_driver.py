@@ -374,7 +374,7 @@ async def test_round_of_three_sites_survives_the_loss_of_one_node(tmp_path, monk
 async def test_sites_compare_the_identifier_probes_with_the_origin(tmp_path, monkeypatch):
     monkeypatch.setattr(HashedEncoder, "train", lambda self, pairs, seed: 0.5 - self.get_parameters())
     use_plain_averaging(monkeypatch)
-    async with start_consortium(tmp_path, 3) as consortium:
+    async with start_consortium(tmp_path, 3, lexical_weight=0) as consortium:
         outcome = await consortium.run_round(origin=consortium.base_manifest)
         assert "origin_identifier_mrr fell" in outcome.rejection_reason
 

@@ -43,7 +43,8 @@ def evaluate_candidate(
     """Loading a model checks its parameters; finite parameters can still yield non-finite vectors.
 
     The probes compare with `base` and `origin`, not with `reference`: they rise in the first round, and
-    useful training then loses most of that gain.
+    useful training then loses most of that gain. It lowers their dense score in every round, so `origin` is
+    compared under the default ranking (journal/release-gate.md).
     """
     weight_pairs = [(0.0, 0.0), *((lexical_weights[0], weight) for weight in lexical_weights)]
     held_out_task = _create_held_out_task(sample, *split_pairs(sample.pairs, by_query=splits_by_query))
@@ -51,7 +52,7 @@ def evaluate_candidate(
     probe_task, origin_probes = _create_probe_task(sample), RankingTotals()
     (probes,) = _compare_models(base, candidate, probe_task, weight_pairs[:1])
     if origin is not None:
-        (origin_probes,) = _compare_models(origin, candidate, probe_task, weight_pairs[:1])
+        (origin_probes,) = _compare_models(origin, candidate, probe_task, weight_pairs[1:2])
     is_finite = bool(np.isfinite(dense.arithmetic.candidate_sum + probes.arithmetic.candidate_sum))
     return EvaluationReport(
         is_finite, tuple(hybrid), dense.arithmetic, probes.arithmetic, origin_probes.arithmetic
