@@ -4,6 +4,7 @@ import argparse
 import os
 import time
 from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
@@ -12,7 +13,7 @@ from benchmarks.arguments import add_executable_argument, parse_count, parse_pos
 from benchmarks.cluster import LocalCluster
 from benchmarks.interfaces import SITE, open_client
 from benchmarks.interference.traffic import Traffic, format_outcomes
-from benchmarks.preparation import prepare_cluster, read_preparation, wait_until_settled
+from benchmarks.preparation import prepare_cluster, read_preparation, run_round, wait_until_settled
 from benchmarks.profiles import Dataset
 from benchmarks.run import configure_process
 from tenbridge import Client
@@ -100,8 +101,14 @@ def repair_node(launcher: Launcher, admin: Client, timeline: MoveTimeline) -> No
         time.sleep(POLL_INTERVAL_S)
 
 
-def run_step(step: str, launcher: Launcher, admin: Client, timeline: MoveTimeline) -> None:
-    if step == "steady":
+def run_step(step: str, api: ClusterApi, launcher: Launcher, admin: Client, timeline: MoveTimeline) -> None:
+    if step.endswith("+round"):
+        with ThreadPoolExecutor(1) as executor:
+            training = executor.submit(run_round, api)
+            run_step(step.removesuffix("+round"), api, launcher, admin, timeline)
+            training.result()
+        wait_until_settled(api)
+    elif step == "steady":
         time.sleep(STEADY_DURATION_S)
     elif step == "repair":
         repair_node(launcher, admin, timeline)
@@ -112,7 +119,11 @@ def run_step(step: str, launcher: Launcher, admin: Client, timeline: MoveTimelin
 def main() -> None:
     parser = argparse.ArgumentParser("python -m benchmarks.moves", description=__doc__)
     parser.add_argument("directory", type=Path, help="keeps the cluster's data for further runs")
-    parser.add_argument("steps", nargs="*", help="`steady`, `repair`, or the number of nodes of a resize")
+    parser.add_argument(
+        "steps",
+        nargs="*",
+        help="`steady`, `repair`, or the number of nodes of a resize; `6+round` also trains",
+    )
     add_executable_argument(parser)
     parser.add_argument(
         "--documents", type=parse_count, default=1_000_000, help="15/16 are at the first site"
@@ -143,7 +154,7 @@ def main() -> None:
             for step in arguments.steps:
                 timeline = MoveTimeline()
                 traffic.run_beside(
-                    partial(run_step, step, launcher, admin, timeline),
+                    partial(run_step, step, api, launcher, admin, timeline),
                     arguments.search_rate,
                     arguments.put_rate,
                 )

@@ -145,11 +145,11 @@ def _train_model(api: ClusterApi, dataset: Dataset, process_count: int) -> None:
             batch = lines[offset : offset + _REQUEST_LINES]
             api.post_lines(api.cluster.sites[site], "/v1/training-pairs", batch)
     for _ in range(dataset.round_count):
-        _run_round(api)
+        run_round(api)
     wait_until_settled(api)
 
 
-def _run_round(api: ClusterApi) -> None:
+def run_round(api: ClusterApi) -> None:
     start_time = time.monotonic()
     number = api.start_round()
     if number is None:

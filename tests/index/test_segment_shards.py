@@ -1,8 +1,11 @@
 """A node keeps its segments when it gains or loses shards."""
 
+import shutil
+
 import pytest
 
 from tenbridge.index.segment import get_segment_path, open_segment
+from tenbridge.index.segment_shards import open_segment_for_shards
 from tests.index.support import IndexedShards, create_vectors
 
 DIMENSION = 48
@@ -51,3 +54,23 @@ def test_segments_without_a_kept_shard_are_deleted(site, shards):
     site.shards = shards
     site.reopen_index()
     assert list(site.directory.glob("*.segment*")) == []
+
+
+def test_peers_segment_continues_the_own_ones_with_a_new_shard(site, tmp_path_factory):
+    peer_path = shutil.copy(get_segment_path(site.directory, 0), tmp_path_factory.mktemp("peer"))
+    for shards in ((0, 5), (0, 3, 5)):
+        site.shards = shards
+        site.reopen_index()
+    expected_hits = search_segments(site, [0, 5])
+    assert [site.index.has_segment(shard) for shard in site.shards] == [True, False, True]
+
+    job = site.index.plan_new_shards(site.get_snapshots([3]))
+    shutil.copy(peer_path, job.output_path)
+    indexed_row_counts = {item.shard: item.start for item in job.ranges if item.shard != 3}
+    site.index.install_job(job, open_segment_for_shards(job.output_path, site.shards, indexed_row_counts))
+    for _ in range(2):
+        assert site.index.indexed_row_count == 30_000 + 667
+        assert site.index.is_indexed(site.get_snapshots())
+        assert site.search(create_vectors(50, DIMENSION, 3), 10, shards=[0, 5]) == expected_hits
+        assert site.measure_recall(create_vectors(50, DIMENSION, 3), shards=[3]) > 0.95
+        site.reopen_index()

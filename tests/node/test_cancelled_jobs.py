@@ -73,6 +73,7 @@ def test_waiting_build_neither_keeps_its_retired_index_nor_reaches_its_successor
 
     shards, tasks = Mock(replicas=replicas, indexes=indexes, get_index=indexes.get), Mock()
     sharing = Mock(announce_build=contextlib.nullcontext, copy_segment=AsyncMock(return_value=False))
+    sharing.list_new_shards = lambda index: []
     sampler = Mock(collect_calibration_queries=AsyncMock(return_value=[]))
     IndexMaintenance(shards, AsyncMock(), sampler, Mock(run_promotable=run_job), sharing, tasks)
     start_due_jobs = tasks.run_periodically.call_args_list[0].args[0]

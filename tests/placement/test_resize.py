@@ -160,17 +160,29 @@ def test_invalid_resize_changes_nothing(start_cluster):
     assert (admin.get_status().placement.revision, cluster.state) == (0, state)
 
 
-def test_new_nodes_copy_their_part_of_a_segment(start_cluster):
+def test_nodes_copy_the_segments_of_the_shards_that_they_gain(start_cluster):
     texts = create_texts("case", 2 * MIN_SHARED_ROWS + 4_000)
     cluster = start_cluster(settings={"first_round_document_count": 0}, sites=1, shards=2)
     put_texts(cluster, texts)
     admin = cluster.create_client(role="admin")
     wait_until(lambda: admin.get_status().builds[0].ready, 120)
+
+    def count_copies(names):
+        return [cluster.read_log(name).count("copied the first segment") for name in names]
+
+    def check_first_hits():
+        assert count_embedded_rows(admin) == 0
+        for document_id, text in list(texts.items())[::2_000]:
+            assert Gateway(cluster).search(text)["hits"][0]["id"] == document_id
+
     resize_site(cluster, 6)
-    assert all("copied the first segment" in cluster.read_log(name) for name in list_nodes(3, 4, 5))
-    assert count_embedded_rows(admin) == 0
-    for document_id, text in list(texts.items())[::2_000]:
-        assert Gateway(cluster).search(text)["hits"][0]["id"] == document_id
+    assert all(count_copies(list_nodes(3, 4, 5)))
+    check_first_hits()
     admin.erase_deleted_documents()
     paths = list(cluster.directory.glob("data/*/indexes/*/*.segment"))
     assert paths and not any(open_segment(path).header.is_outdated for path in paths)
+
+    copy_counts = count_copies(list_nodes(0, 1, 2))
+    resize_site(cluster, 3)
+    assert count_copies(list_nodes(0, 1, 2)) == [count + 1 for count in copy_counts]
+    check_first_hits()

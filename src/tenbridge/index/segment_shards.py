@@ -1,6 +1,6 @@
 """Adapts a segment to another set of shards, so that a moved replica serves without waiting for a build."""
 
-from collections.abc import Sequence
+from collections.abc import Collection, Mapping, Sequence
 from pathlib import Path
 
 import numpy as np
@@ -14,29 +14,33 @@ from tenbridge.index.segment import Segment, open_segment, write_segment
 _STEP_POSTINGS = 1 << 14
 
 
-def open_segment_for_shards(path: Path, shards: Sequence[int]) -> Segment:
+def open_segment_for_shards(
+    path: Path, shards: Sequence[int], indexed_row_counts: Mapping[int, int] | None = None
+) -> Segment:
     """Like `open_segment`, but first rewrite a file whose shards differ from the ascending `shards`.
 
-    An added shard gets an empty row range. Without a shard that had rows, the segment is outdated: its
-    codebook was trained on documents whose deletion this node will not see.
+    An added shard gets an empty row range. So does one in `indexed_row_counts`, at that row, so that a peer's
+    segment continues this node's. Without a shard that had rows, the segment is outdated: its codebook was
+    trained on documents whose deletion this node will not see.
     """
-    segment = open_segment(path)
+    segment, indexed_row_counts = open_segment(path), indexed_row_counts or {}
     header = segment.header
-    if list(header.stops) == list(shards) or header.stops.keys().isdisjoint(shards):
+    kept_shards = (header.stops.keys() & shards) - indexed_row_counts.keys()
+    if not kept_shards or list(header.stops) == list(shards) == sorted(kept_shards):
         return segment
 
-    def select_shards(values: dict[int, int]) -> dict[int, int]:
-        return {shard: values.get(shard, 0) for shard in shards}
+    def select_shards(values: dict[int, int], defaults: Mapping[int, int]) -> dict[int, int]:
+        return {shard: values[shard] if shard in kept_shards else defaults.get(shard, 0) for shard in shards}
 
-    stored_counts = select_shards(header.stored_counts)
+    stored_counts = select_shards(header.stored_counts, {})
     header = replace(
         header,
-        starts=select_shards(header.starts),
-        stops=select_shards(header.stops),
+        starts=select_shards(header.starts, indexed_row_counts),
+        stops=select_shards(header.stops, indexed_row_counts),
         stored_counts=stored_counts,
         is_outdated=header.is_outdated or sum(stored_counts.values()) < sum(header.stored_counts.values()),
     )
-    offsets, positions = _select_postings(segment, shards)
+    offsets, positions = _select_postings(segment, shards, kept_shards)
     arrays = segment.arrays
     blocks = _gather_blocks(arrays.blocks, len(arrays.rows), positions)
     temporary_path = path.with_name(f"{path.name}.tmp")
@@ -53,15 +57,17 @@ def open_segment_for_shards(path: Path, shards: Sequence[int]) -> Segment:
     return open_segment(path)
 
 
-def _select_postings(segment: Segment, shards: Sequence[int]) -> tuple[NDArray[np.uint32], NDArray[np.intp]]:
-    """Return the offsets of the lists of `shards`, and the former positions of their postings."""
+def _select_postings(
+    segment: Segment, shards: Sequence[int], kept_shards: Collection[int]
+) -> tuple[NDArray[np.uint32], NDArray[np.intp]]:
+    """Return the offsets of the lists of `shards`, and the former positions of `kept_shards`' postings."""
     former_shards = list(segment.header.stops)
     former_counts = np.diff(segment.arrays.offsets).reshape(-1, len(former_shards))
     counts = np.zeros((len(former_counts), len(shards)), np.uint32)
     for index, shard in enumerate(shards):
-        if shard in former_shards:
+        if shard in kept_shards:
             counts[:, index] = former_counts[:, former_shards.index(shard)]
-    is_kept = np.broadcast_to(np.isin(former_shards, shards), former_counts.shape)
+    is_kept = np.broadcast_to(np.isin(former_shards, list(kept_shards)), former_counts.shape)
     positions = np.flatnonzero(np.repeat(is_kept.ravel(), former_counts.ravel()))
     return np.concatenate([[0], np.cumsum(counts)]).astype(np.uint32), positions
 

@@ -228,9 +228,19 @@ class VersionIndex:
             level, is_merge = rebuild or (None, False)
         if level is None:
             return None
+        return self._create_job(level, complete, is_merge)
+
+    def plan_new_shards(self, snapshots: Mapping[int, RowSnapshot]) -> IndexJob:
+        """Like `plan_job`, for a further segment of `snapshots`, which are complete and in no segment."""
+        return self._create_job(len(self._chain.segments), snapshots, is_merge=False)
+
+    def has_segment(self, shard: int) -> bool:
+        return self._chain.stops[shard] > 0
+
+    def _create_job(self, level: int, snapshots: Mapping[int, RowSnapshot], is_merge: bool) -> IndexJob:
         ranges = []
         for shard, start in self._get_starts(level).items():
-            if (snapshot := complete.get(shard)) is None:
+            if (snapshot := snapshots.get(shard)) is None:
                 ranges.append(ShardRange(shard, start, start, b""))
             else:
                 stop = self._chain.stops[shard] if is_merge else snapshot.row_count
@@ -246,7 +256,7 @@ class VersionIndex:
             level,
             tuple(ranges),
             output_name,
-            len(usage) - level if is_merge else 0,
+            len(self._chain.segments) - level if is_merge else 0,
         )
 
     def holds_dead_rows(self, snapshots: Mapping[int, RowSnapshot]) -> bool:

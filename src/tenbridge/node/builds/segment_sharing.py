@@ -1,14 +1,14 @@
 """Lets nodes with equal shards build an index's first segment once, and copy its file.
 
 That segment holds nearly all rows of a new version. The last of these nodes builds it. Any node that gets no
-usable copy builds its own, so a failure costs only time. A new node can also take its shards' part of the
-segment of a node that has more shards. Measurements are in journal/site-profile.md.
+usable copy builds its own, so a failure costs only time. A node that gains shards appends their part of a
+voter's first segment to its own. Measurements are in journal/site-profile.md and journal/replica-copies.md.
 """
 
 import asyncio
 import logging
 import os
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
@@ -22,6 +22,7 @@ from tenbridge.index.bitmaps import count_set_bits
 from tenbridge.index.jobs import IndexJob
 from tenbridge.index.segment import SegmentHeader, get_segment_path
 from tenbridge.index.segment_shards import open_segment_for_shards
+from tenbridge.index.version_index import VersionIndex
 from tenbridge.limits import TRANSFER_CHUNK_BYTES
 from tenbridge.node.state.shards import LocalShards
 from tenbridge.protocol.method import Identity
@@ -64,19 +65,40 @@ class SegmentSharing:
         finally:
             self._building_digests.discard(sha256)
 
+    def list_new_shards(self, index: VersionIndex) -> list[int]:
+        """Return the shards that are moving to this node, and are in no segment yet."""
+        node = self._site.placement.get_node(self._name)
+        shards = (self._shards.replicas.keys() & node.target_shards).difference(node.shards) if node else ()
+        return sorted(shard for shard in shards if not index.has_segment(shard))
+
+    def plan_copy(self, index: VersionIndex, new_shards: list[int]) -> IndexJob | None:
+        """Return a job for those of `new_shards` that one voter serves, unless they have few rows.
+
+        A voter that hosts more shards may have just gained these, and then lacks them in its first segment.
+        """
+        replicas = self._shards.replicas
+        for node in sorted(self._site.placement.nodes, key=lambda node: len(node.hosted_shards)):
+            snapshots = {shard: replicas[shard].rows for shard in new_shards if shard in node.shards}
+            if sum(rows.row_count for rows in snapshots.values()) >= MIN_SHARED_ROWS:
+                return index.plan_new_shards(snapshots)
+        return None
+
     async def copy_segment(self, sha256: str, job: IndexJob) -> bool:
         """Return whether a peer's file is now the output of `job`."""
-        path = get_segment_path(self._directory / sha256, 0)
-        row_count = sum(item.stop for item in job.ranges)
-        if job.level or row_count < MIN_SHARED_ROWS or path.exists():
+        path = get_segment_path(self._directory / sha256, job.level)
+        ranges = [item for item in job.ranges if item.stop > item.start]
+        row_count = sum(item.stop for item in ranges)
+        if any(item.start for item in ranges) or row_count < MIN_SHARED_ROWS or path.exists():
             return False
-        request = SegmentRequest(sha256, 0, self._get_generations())
-        temporary_path = path.with_suffix(".copy.tmp")
-        for peer, timeout_s in self._list_sources(MIN_WAIT_S + row_count * MAX_WAIT_S_PER_ROW):
+        shards = {item.shard for item in ranges}
+        request = SegmentRequest(sha256, 0, self._get_generations(shards))
+        temporary_path = job.output_path.with_suffix(".copy.tmp")
+        for peer, timeout_s in self._list_sources(shards, MIN_WAIT_S + row_count * MAX_WAIT_S_PER_ROW):
             try:
                 if await self._wait_for_segment(peer, request, timeout_s):
-                    header = await self._download_segment(peer, request, temporary_path)
-                    if await self._check_header(header, job):
+                    await self._download_segment(peer, request, temporary_path)
+                    header = await asyncio.to_thread(_adapt_segment, temporary_path, job)
+                    if await self._check_header(header, job, shards):
                         temporary_path.replace(job.output_path)
                         logger.info("copied the first segment of sha256=%s from %s", sha256, peer.name)
                         return True
@@ -89,26 +111,28 @@ class SegmentSharing:
                 await asyncio.to_thread(temporary_path.unlink, missing_ok=True)
         return False
 
-    def _list_sources(self, timeout_s: float) -> list[tuple[Peer, float]]:
-        """Return the peers to ask, each with the time to wait for its build.
+    def _list_sources(self, shards: set[int], timeout_s: float) -> list[tuple[Peer, float]]:
+        """Return the peers to ask for `shards`, each with the time to wait for its build.
 
         This node waits only for the equal nodes after it, so no two nodes wait for each other.
         """
-        placement, shards = self._site.placement, set(self._shards.replicas)
-        is_incoming = not self._shards.serving_replicas
-        larger_nodes, equal_nodes = [], []
+        placement, replicas = self._site.placement, self._shards.replicas
+        is_incoming = shards.isdisjoint(replica.shard for replica in self._shards.serving_replicas)
+        has_all_rows = shards >= {shard for shard, replica in replicas.items() if replica.rows.row_count}
+        voters, equal_nodes = [], []
         for peer in reversed(self._site.peers):
-            peer_shards = set(placement.get_hosted_shards(peer.name))
             if peer.name == self._name:
                 timeout_s = 0.0
-            elif peer_shards == shards:
+                continue
+            if is_incoming and all(peer.name in replicas[shard].members for shard in shards):
+                voters.append(peer)
+            if has_all_rows and set(placement.get_hosted_shards(peer.name)) == replicas.keys():
                 equal_nodes.append((peer, timeout_s))
-            elif peer_shards > shards and is_incoming:
-                larger_nodes.append((peer, 0.0))
-        return larger_nodes + equal_nodes
+        voters.sort(key=lambda peer: len(placement.get_hosted_shards(peer.name)))
+        return [(peer, 0.0) for peer in voters] + equal_nodes
 
-    def _get_generations(self) -> dict[int, int]:
-        return {shard: self._shards.get_generation(shard) for shard in self._shards.replicas}
+    def _get_generations(self, shards: Iterable[int]) -> dict[int, int]:
+        return {shard: self._shards.get_generation(shard) for shard in shards}
 
     async def _wait_for_segment(self, peer: Peer, request: SegmentRequest, timeout_s: float) -> bool:
         start_time = building_time = read_clock()
@@ -126,8 +150,7 @@ class SegmentSharing:
                 return False
             await asyncio.sleep(POLL_INTERVAL_S)
 
-    async def _download_segment(self, peer: Peer, request: SegmentRequest, path: Path) -> SegmentHeader:
-        """A file that the peer replaces meanwhile fails its checksum, with CorruptionError."""
+    async def _download_segment(self, peer: Peer, request: SegmentRequest, path: Path) -> None:
         path.touch(0o600)
         with path.open("wb") as file:
             while True:
@@ -137,29 +160,27 @@ class SegmentSharing:
                 await asyncio.to_thread(write_incrementally, file, chunk.content)
                 await self._pacer.pace_step(len(chunk.content), len(chunk.content) / chunk.total_bytes)
         await asyncio.to_thread(sync_path, path)
-        shards = sorted(self._shards.replicas)
-        return await asyncio.to_thread(lambda: open_segment_for_shards(path, shards).header)
 
-    async def _check_header(self, header: SegmentHeader, job: IndexJob) -> bool:
+    async def _check_header(self, header: SegmentHeader, job: IndexJob, shards: set[int]) -> bool:
         """The segment must hold no row that this node has erased, and reflect no put that it has not applied.
 
         It would omit the row that such a put replaces. Rows die in log order, so counts suffice.
         """
-        replicas = self._shards.replicas
-        if header.dimension != job.dimension or header.starts != dict.fromkeys(replicas, 0):
+        replicas, starts = self._shards.replicas, {item.shard: item.start for item in job.ranges}
+        if header.dimension != job.dimension or header.starts != starts or header.stops == starts:
             return False
         deadline = read_clock() + MAX_LAG_S
-        while any(_is_behind(replicas[shard].rows, header, shard) for shard in header.stops):
+        while any(_is_behind(replicas[shard].rows, header, shard) for shard in shards):
             if read_clock() > deadline:
                 return False
             await asyncio.sleep(POLL_INTERVAL_S)
         return all(
-            stop - header.stored_counts[shard] >= self.erased_row_counts.get(shard, 0)
-            for shard, stop in header.stops.items()
+            header.stops[shard] - header.stored_counts[shard] >= self.erased_row_counts.get(shard, 0)
+            for shard in shards
         )
 
     async def _read_chunk(self, caller: Identity, request: SegmentRequest) -> SegmentChunk:
-        has_same_rows = request.generations.items() <= self._get_generations().items()
+        has_same_rows = request.generations.items() <= self._get_generations(self._shards.replicas).items()
         if not has_same_rows or request.sha256 not in self._shards.indexes:
             raise VersionNotReadyError(
                 f"this node has no index for sha256={request.sha256} in generations={request.generations}"
@@ -168,10 +189,18 @@ class SegmentSharing:
         path = get_segment_path(self._directory / request.sha256, 0)
         content, total_bytes = await asyncio.to_thread(_read_file_range, path, request.offset)
         # An incoming node, or one that lacks the active version, has no searches that would limit its budget.
-        is_incoming = not any(caller.name in replica.members for replica in self._shards.replicas.values())
+        is_incoming = any(
+            caller.name not in self._shards.replicas[each].members for each in request.generations
+        )
         if content and (is_incoming or self._shards.is_active(request.sha256)):
             await self._pacer.pace_step(len(content), len(content) / total_bytes)
         return SegmentChunk(content, is_building, total_bytes)
+
+
+def _adapt_segment(path: Path, job: IndexJob) -> SegmentHeader:
+    """A file that the peer has replaced during the download fails its checksum, with CorruptionError."""
+    omitted_shards = {item.shard: item.start for item in job.ranges if item.stop == item.start}
+    return open_segment_for_shards(path, [item.shard for item in job.ranges], omitted_shards).header
 
 
 def _is_behind(rows: RowSnapshot, header: SegmentHeader, shard: int) -> bool:

@@ -125,10 +125,13 @@ class IndexMaintenance:
         snapshots = self._get_snapshots().items()
         return any(rows.live_count and index.is_complete(shard, rows) for shard, rows in snapshots)
 
-    def _is_copying_shards(self) -> bool:
-        """A first segment of only some rows would be built in vain, and prevent the copy of a peer's."""
-        states = (ReplicaState.UNLISTED, ReplicaState.CATCHING_UP)
-        return any(replica.log.state in states for replica in self._shards.replicas.values())
+    def _is_copying_shards(self, new_shards: list[int]) -> bool:
+        """A segment of only some of a shard's rows would be built in vain, and prevent a copy."""
+        return any(
+            replica.log.state == ReplicaState.CATCHING_UP
+            or (replica.log.state == ReplicaState.UNLISTED and shard in new_shards)
+            for shard, replica in self._shards.replicas.items()
+        )
 
     def _get_snapshots(self) -> dict[int, RowSnapshot]:
         return {shard: replica.rows for shard, replica in self._shards.replicas.items()}
@@ -138,10 +141,13 @@ class IndexMaintenance:
         index = self._shards.get_index(sha256)
         if index is None or not (self._is_complete(index) or (purge and self._has_complete_shard(index))):
             return None
-        if not index.indexed_row_count and self._is_copying_shards():
+        new_shards = [] if purge else self._sharing.list_new_shards(index)
+        if (new_shards or not index.indexed_row_count) and self._is_copying_shards(new_shards):
             self._has_deferred_build = True
             return None
-        if (job := index.plan_job(self._get_snapshots(), purge, self._running_jobs[sha256])) is None:
+        job = self._sharing.plan_copy(index, new_shards) if new_shards else None
+        job = job or index.plan_job(self._get_snapshots(), purge, self._running_jobs[sha256])
+        if job is None:
             return None
         self._running_jobs[sha256].append(job)
         # The job may wait for a peer or the worker, which must not keep a retired index's files mapped.

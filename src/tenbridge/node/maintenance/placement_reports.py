@@ -39,14 +39,17 @@ class PlacementReporter:
         network.register_callback(READ_PLACEMENT_REPORT, lambda call, _: call.reply(self.create_report()))
 
     def create_report(self) -> PlacementReport:
-        replicas = self._shards.replicas
-        snapshots = {shard: replica.rows for shard, replica in replicas.items()}
-        indexed_digests = {
-            sha256 for sha256, index in self._shards.indexes.items() if index.is_indexed(snapshots)
-        }
+        """A voter does not wait for the node's learners, so the nodes that gain shards copy concurrently."""
+        reports: dict[int, ReplicaReport] = {}
+        for replicas in (self._shards.replicas.values(), self._shards.serving_replicas):
+            snapshots = {replica.shard: replica.rows for replica in replicas}
+            digests = {
+                sha256 for sha256, index in self._shards.indexes.items() if index.is_indexed(snapshots)
+            }
+            reports |= {replica.shard: self._describe_replica(replica, digests) for replica in replicas}
         return PlacementReport(
             self._site.placement.revision,
-            {shard: self._describe_replica(replica, indexed_digests) for shard, replica in replicas.items()},
+            reports,
             bool(self._hosting.leftover_shards),
             next((name for name, is_running in self._activities.items() if is_running()), None),
             self._erasure.is_requested(),
