@@ -33,4 +33,4 @@ sets its flag, so it is as current as the hits; a gateway that polled for the cl
 **Cost.** A new site's shard 0 adopts its first record only once all nodes have answered.
 
 **Later.** [Generations](shard-generations.md) replaced the kit's loss id, the rollout record lists the initialized sites, and a
-closed site also refuses its own analysts ([bug-restore-revives-deletes.md](bug-restore-revives-deletes.md)).
+closed site also refuses its own analysts ([bugs/restore-revives-deletes.md](bugs/restore-revives-deletes.md)).

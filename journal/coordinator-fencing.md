@@ -11,7 +11,7 @@ backup at any moment, also under a running leader. Failover must take under 10 s
 |---|---|
 | An etcd lease, with writes conditional on a revision | Not built. A wiped or restored etcd reuses revisions, and SQLite would need its own lease mechanism. |
 | One key whose random value changes with every write of the leader | Chosen. One compare-and-swap detects a takeover, a wipe and a rollback, on both registries. A swap with an unknown outcome can be repeated at another etcd member, because finding the new value proves success. |
-| Confirm the epoch at a majority of sites for every request | At first used only after an interruption (below), because it cost a log write at every site. [Now always used](bug-deposed-coordinator-lists-old-versions.md), as a read. |
+| Confirm the epoch at a majority of sites for every request | At first used only after an interruption (below), because it cost a log write at every site. [Now always used](bugs/deposed-coordinator-lists-old-versions.md), as a read. |
 
 The chosen option writes once per second for ever, and etcd keeps every revision until it is compacted, so
 the client compacts to the last 10,000 revisions.

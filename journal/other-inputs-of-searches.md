@@ -3,7 +3,7 @@
 ## Problem
 
 The fixes of [readings](certain-and-possible-readings.md), [notices](notices-from-evidence.md) and
-[clients](bug-clients-report-false-success.md) were tested with their authors' examples. This check tried other inputs of the same
+[clients](bugs/clients-report-false-success.md) were tested with their authors' examples. This check tried other inputs of the same
 kinds on a running cluster of three sites, before reading the source. Spellings, filters and long requests also ran against c6df0b5.
 
 ## What held

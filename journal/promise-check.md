@@ -511,7 +511,7 @@ overloaded, which is the probable cause, but that was not examined.
 took 1.4 to 2.2 s. The client measured up to 3.2 s for single searches at that gateway and 0.95 s at the others, and itself stalled for at most 0.4 s. The gateway's highest
 `took_ms` was 1,119, so much of the delay lay outside that figure. The overloaded machine probably contributed, but the cause is not established.
 
-**Run 92 again.** After the [fixes of admission](bug-filtered-burst.md), it ran once with the same options on the source of 651e3a0, at a load average of 11 to 21.
+**Run 92 again.** After the [fixes of admission](bugs/filtered-burst.md), it ran once with the same options on the source of 651e3a0, at a load average of 11 to 21.
 No check was violated: 97 faults, 45 cutovers, 63,595 of 68,621 searches answered, and a lowest recall of 0.9992. None of the 468 searches that waited
 for another site was late or failed. The machine was less loaded than in the first run, so this does not establish that run's cause.
 

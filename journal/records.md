@@ -3,7 +3,7 @@
 **Problem.** A split row existed only in `tenbridge load`. Its chunks `ID#N` hashed to different shards, so:
 
 - `put_document(ID, private=True)` and `delete_document(ID)` succeeded, and another bank still found `ID#2`.
-- A killed load left 48 of 50 rows mixed, and no order of requests helped (`bug-row-replacement-not-atomic.md`).
+- A killed load left 48 of 50 rows mixed, and no order of requests helped (`bugs/row-replacement-not-atomic.md`).
 - Chunks shared a namespace with real ids (`INV#2`), and a row without a case borrowed its id as its case. Both needed guesses and 409s.
 
 **Decision.** Chunks get the reserved suffix `#chunk=N`, which routing ignores. One log entry replaces or deletes the record, resolves one flag,

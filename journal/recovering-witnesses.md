@@ -6,13 +6,13 @@ Seven known issues had one cause. The coordinator reserves numbers and stores ma
 That is safe only if the site in the intersection remembers. A restored or emptied site voted like any other, so a restored majority reused numbers,
 omitted a late bank's versions, and committed failed operations. Separately, a store that timed out was reported as a failure before the sites knew that.
 Each had an expected-failure test. Earlier patches repaired single cases after the fact, and twice lost versions
-([1](bug-takeover-abandons-committed-versions.md), [2](bug-remembered-list-outranks-newer-list.md)).
+([1](bugs/takeover-abandons-committed-versions.md), [2](bugs/remembered-list-outranks-newer-list.md)).
 
 ## Options
 
 | Option | Result |
 |---|---|
-| End the term at every unknown manifest, and recover it ([earlier attempt](bug-returned-bank-versions-ignored.md)) | Passed 2,000 seeds, but a majority that published first still reused a number. Nothing can undo that. |
+| End the term at every unknown manifest, and recover it ([earlier attempt](bugs/returned-bank-versions-ignored.md)) | Passed 2,000 seeds, but a majority that published first still reused a number. Nothing can undo that. |
 | Always wait for every site | One dead bank would stop every failover. Not built. |
 | Lost sites do not vote; without an intact majority, wait for all | Built. It costs availability only after half of the banks have lost state. |
 
@@ -35,7 +35,7 @@ Each had an expected-failure test. Earlier patches repaired single cases after t
 - **`unknown` is not final.** The leader tries for 1 s to store the abandonment, within P7's margin of 2 s, and then in the background. `wait_for_round` waits through it,
   because programs take anything but `failed` for a commit.
 - **A removal is checked against the record at every takeover,** so a restart cannot avoid it. A consortium of two can therefore not shrink to one. Two smaller removals
-  still [have the old effect](bug-removed-site-serves-old-version.md).
+  still [have the old effect](bugs/removed-site-serves-old-version.md).
 
 `Leader._recover_active_version` and the gateway's `is_version_reused` are gone. A record whose active version nobody holds now ends the term and starts a full recovery,
 and a gateway offers its record to its site whenever their active models differ.

@@ -59,7 +59,7 @@ release had already orphaned in another case looks like a real document, and sta
 
 ## Later changes
 
-The rule for unmarked chunks was replaced (`bug-unmarked-chunks.md`), and the checks described in the other `bug-*.md` files of the loader
+The rule for unmarked chunks was replaced (`bugs/unmarked-chunks.md`), and the checks described in the other `bug-*.md` files of the loader
 were added. Their joint cost, for 60,000 rows of 350 characters in 12,000 cases, one seventh private and the rest without a flag, with 4 shards.
 One run each, at a load average of about 19 on 32 cores.
 

@@ -25,4 +25,4 @@ Dense ranking missed 42 of 2,035. Real text and more than 4M documents were not 
 | A node and a gateway freeze with their clock, and resume with a working network | 0 of 5, with 120 searches |
 | They are paused with a running clock, and resume without a network | 0 of 5, with 46 answered searches |
 
-Two variants did show: [a pause of 0.55 s](bug-deposed-coordinator-lists-old-versions.md), and [a frozen clock without a network](bug-frozen-host-serves-deleted-document.md).
+Two variants did show: [a pause of 0.55 s](bugs/deposed-coordinator-lists-old-versions.md), and [a frozen clock without a network](bugs/frozen-host-serves-deleted-document.md).

@@ -3,7 +3,7 @@
 ## Problem
 
 A starting replica waited for every peer, because its disk may be an old one. So with one node dead, another's crash stopped the bank
-until an operator replaced the dead node ([bug-dead-replica-and-restart.md](bug-dead-replica-and-restart.md)). Replicas could not move either.
+until an operator replaced the dead node ([bugs/dead-replica-and-restart.md](bugs/dead-replica-and-restart.md)). Replicas could not move either.
 
 The remedy is to keep that wait and shrink the set: a leader demotes a silent voter, never below two. Both remaining voters then hold every
 commit, so either recovers the other.

@@ -42,7 +42,7 @@ class RecoveryExchange:
     generation. No round ends while a participant holds entries and has missed the start of a generation.
 
     One peer's reply suffices if it holds the stop notice of this replica's previous process, and the disk
-    matches it: nothing has been forgotten then. Proof: journal/bug-dead-replica-and-restart.md.
+    matches it: nothing has been forgotten then. Proof: journal/bugs/dead-replica-and-restart.md.
     """
 
     def __init__(

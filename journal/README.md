@@ -1,0 +1,126 @@
+# Journal
+
+One file per design decision, with the options, measurements and wrong guesses. Figures are those of the commit that each file names.
+The causes of fixed bugs are in [`bugs/`](bugs/README.md).
+
+- [Where an access request lives](access-requests.md)
+- [Applying an administrative change once](administrative-retries.md)
+- [Auditing every search at 40 sites](audit-log.md)
+- [One background budget](background-budget.md)
+- [Making migrations yield to searches](background-work.md)
+- [Backup and restore](backup-and-restore.md)
+- [The main number of the baseline](baseline-comparison.md)
+- [Benchmark driver](benchmark-driver.md)
+- [A bulk load and other banks' searches](bulk-load-interference.md)
+- [Bulk loading](bulk-loading.md)
+- [Bursts on one machine](burst-cost.md)
+- [Searches while a node catches up](catching-up.md)
+- [Certain and possible readings of phones, accounts, dates and names](certain-and-possible-readings.md)
+- [Hedging a search to a second gateway](client-hedging.md)
+- [Closing a site that has lost data](closed-sites.md)
+- [What limits the `machine` profile](cold-wake-ups.md)
+- [Start-up of a command](command-start-up.md)
+- [The consortium profile on separate machines](consortium-runs.md)
+- [Fencing a coordinator whose registry can be lost](coordinator-fencing.md)
+- [Repairing damage that is found while a node runs](corruption-repair.md)
+- [Changing credentials and members without a restart](credential-reload.md)
+- [The cutover and the backfill at 400M documents](cutover-interference.md)
+- [The cutover's second, and a node's first search](cutover-latency.md)
+- [What the code assumed about its libraries](dependency-mismatches.md)
+- [Measurements of the vector index up to commit c6df0b5](earlier-index-measurements.md)
+- [Erasure must not depend on its readers](erasure-obstacles.md)
+- [Erasure](erasure.md)
+- [From 1,800 to 3,000 queries/s on one machine](exchange-cost.md)
+- [Failure scenarios on real processes](failure-scenarios.md)
+- [Exact numbers in range filters](filter-keys.md)
+- [The gateway's flat fan-out and batch interval](flat-fan-out.md)
+- [A frozen backbone under a federated head](frozen-backbone.md)
+- [The gateway's cost per search](gateway-cost.md)
+- [Overload of a gateway's event loop](gateway-overload.md)
+- [One gateway address, several processes](gateway-processes.md)
+- [Training the hashed encoder](hashed-encoder-training.md)
+- [Hashed encoder: features, pooling and the model file](hashed-encoder.md)
+- [Bounding the HTTPS server](http-limits.md)
+- [What hybrid ranking scores](hybrid-ranking.md)
+- [Finding the best hybrid scores](hybrid-search.md)
+- [Which lists to probe, and when to stop](index-probing.md)
+- [Reads on a node whose data exceeds its page cache](large-node-reads.md)
+- [Moving shard leadership](leadership-transfer.md)
+- [Reading postings first, and searching vectors on demand](lexical-first-scan.md)
+- [Linear deletes](linear-deletes.md)
+- [Load shedding at the gateway](load-shedding.md)
+- [An independent trial of the loader and of records](loader-and-records-trial.md)
+- [The local launcher](local-launcher.md)
+- [The machine profile with release 0.1.0](machine-profile-0.1.0.md)
+- [Confirming a version by a majority](majority-confirmation.md)
+- [Changing the members without moving a version backward](membership-changes.md)
+- [From 600 to 1,800 queries/s on one machine](merged-batches.md)
+- [What a migration does to a node's event loop](migration-stalls.md)
+- [Names in published models](names-in-models.md)
+- [A native index instead of faiss](native-index.md)
+- [A search missed a copy of its query](nearest-lists.md)
+- [A new user's trial](new-user-trial.md)
+- [The node's side of a search](node-search-path.md)
+- [One snapshot per node state](node-snapshot.md)
+- [Identifiers in metadata, and notices from stored evidence](notices-from-evidence.md)
+- [Omitting frequent words from the score](omitted-terms.md)
+- [The distant profile, and the rebuilt search path on one machine](one-machine-comparison.md)
+- [Searches and clients, tried with other inputs](other-inputs-of-searches.md)
+- [Why the `machine` profile collapsed at 1,200 queries/s](overload-collapse.md)
+- [Absent phrases, and long lists of identifiers](phrase-search.md)
+- [Moving replicas while a site serves](placement.md)
+- [Probing a number of lists instead of a range of scores](probing-by-list-count.md)
+- [The black-box check of the guarantees](promise-check.md)
+- [A single put's time on the event loop](put-cost.md)
+- [Reading broken exports](reading-broken-exports.md)
+- [Threads for searches that read documents](reading-threads.md)
+- [Recall for rare, new and absent topics](recall-by-query-kind.md)
+- [A row is one record](records.md)
+- [A site that lost state does not vote on versions](recovering-witnesses.md)
+- [A trial of restores and version recovery from outside](recovery-trial.md)
+- [Refusing malformed input](refusing-malformed-input.md)
+- [The release gate](release-gate.md)
+- [What a moved replica copies](replica-copies.md)
+- [Barriers need not wait for a replica that has long been down](replication-barriers.md)
+- [Recovery from old disks, and how the shard log is checked](replication-recovery.md)
+- [Timing, idle cost and flow control of the shard log](replication-timing.md)
+- [Restarts at two thirds of capacity](restarts-under-load.md)
+- [A restore never merges histories](restore-without-merging.md)
+- [Which former cases did the rewritten tests drop?](review-of-changed-tests.md)
+- [Two simulations of the rollout](rollout-simulation.md)
+- [What a round costs the serving processes](round-cost.md)
+- [Replacing a row with all of its chunks](row-replacement.md)
+- [The cost of the hybrid scan, against its targets](scan-acceptance.md)
+- [The cost of the scan](scan-cost.md)
+- [Scheduling scans under overload](scan-scheduling.md)
+- [Score floors](score-floors.md)
+- [One implementation for the sync and async clients](sdk.md)
+- [Batches as the unit of fan-out, and hedging them](search-fan-out.md)
+- [Searches that cannot match as typed](search-notices.md)
+- [The search path for separate machines](search-path.md)
+- [Secure aggregation and the phases of a round](secure-aggregation.md)
+- [Generations of a shard](shard-generations.md)
+- [Damage that the storage libraries do not report](silent-damage.md)
+- [Making a policy change immediate, and revoking tokens](site-policy.md)
+- [One large site](site-profile.md)
+- [Slow runs and the host's other guests](stolen-time.md)
+- [Restoring the weakened fault checks](stricter-fault-checks.md)
+- [Suspected faults that did not show](suspected-faults-not-reproduced.md)
+- [The term index](term-index.md)
+- [Fewer and smaller term segments](term-segments.md)
+- [Term statistics in rounds](term-statistics.md)
+- [Opaque ids for text files](text-file-ids.md)
+- [Text normalisation](text-normalisation.md)
+- [The transformer encoder](transformer-encoder.md)
+- [The cost of one exchange](transport-cost.md)
+- [A load validates all input before it writes](two-phase-load.md)
+- [Retiring a version without a search outage](two-step-retirement.md)
+- [A lease lasts as long as the shortest setting in its group](unequal-lease-durations.md)
+- [Vectors after a power loss](vector-durability.md)
+- [Recovery of document vectors from scores](vector-recovery.md)
+- [Where vectors live, and who embeds them](vector-storage.md)
+- [Changing a shard's voters](voter-changes.md)
+- [Web console](web-console.md)
+- [Where the time goes at 400M documents](where-the-time-goes.md)
+- [Wire versions](wire-versions.md)
+- [The cost of writes, idle nodes and builds](write-cost.md)
