@@ -157,6 +157,7 @@ def create_restore(metadata, document_count):
     routes = RestoreRoutes(
         SimpleNamespace(entry=SimpleNamespace(shard_count=1), peers=[], call_leader=acknowledge_call),
         ByteBudget(0),
+        lambda: asyncio.sleep(0),
     )
     entries = [(b"key", msgspec.msgpack.encode(Document("a", "text", metadata)))] * document_count
     return routes._restore_page(Page("id", 1, "next", ShardEntries(0, 0.0, "documents", entries)))

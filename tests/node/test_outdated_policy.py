@@ -13,6 +13,7 @@ from tenbridge.node.state.policy import PolicyService
 from tenbridge.node.state.shards import LocalShards
 from tenbridge.protocol.method import Identity
 from tenbridge.protocol.policy import SitePolicy
+from tenbridge.protocol.search import QueryBatch, SearchOptions, SiteRequest
 from tenbridge.service import TaskSet
 
 BLOCKED = SitePolicy(revision=1, blocked_sites=frozenset({"south"}))
@@ -47,6 +48,7 @@ def create_node(local_policy, replica, shard_0_reply):
         (BLOCKED, create_replica(has_lease=True, is_caught_up=False), BLOCKED, 0, "incomplete"),
         (BLOCKED, None, BLOCKED, 0, "refused"),
         (BLOCKED, create_replica(has_lease=True), CUT_OFF, 0, "refused"),
+        (SitePolicy(revision=1, require_purpose=True), None, UNBLOCKED, 0, "incomplete"),
         (CLOSED, None, CUT_OFF, 0, "refused"),
         (SitePolicy(revision=1, default_quota=1), None, CUT_OFF, 0, "refused"),
         (SitePolicy(), None, UNBLOCKED, 2, "incomplete"),
@@ -60,7 +62,10 @@ def test_block_is_reported_only_once_shard_0_confirms_it(
         network, shards = create_node(local_policy, replica, shard_0_reply)
         service = PolicyService(network, shards, tmp_path, Mock(spawn=TaskSet().spawn))
         failure = asyncio.get_running_loop().create_future()
-        service.confirm_refusal("south", min_revision, read_clock() + 60, failure.set_result)
+        request = SiteRequest(
+            QueryBatch(1, "", b"", (10,), SearchOptions()), min_policy_revision=min_revision
+        )
+        service.confirm_refusal("south", request, read_clock() + 60, failure.set_result)
         assert await failure == expected_failure
         assert shards.policy == (UNBLOCKED if shard_0_reply is UNBLOCKED else local_policy)
 

@@ -104,10 +104,10 @@ class Node:
     def call_after_flush(self, mark, timeout_s, callback):
         callback()
 
-    def admit_queries(self, site, query_count, min_revision):
-        return query_count if self.policy.is_serving(site) else 0
+    def admit_queries(self, site, request):
+        return len(request.batch.limits) if self.policy.is_serving(site) else 0
 
-    def confirm_refusal(self, site, min_revision, deadline, report):
+    def confirm_refusal(self, site, request, deadline, report):
         report("refused")
 
     def answer(self, request):
@@ -429,9 +429,9 @@ def test_backlog_beyond_one_turn_is_refused_and_the_rest_is_answered(run_scenari
         calls = [node.start_search() for _ in range(MAX_REQUESTS_PER_TURN)]
         with pytest.raises(OverloadedError):
             node.start_search()
-        assert [each.is_admitted for each in node.audit_records] == [True] * len(calls) + [False]
         for call in calls:
             node.check_reply(await call.future)
+        assert sorted(each.is_admitted for each in node.audit_records) == [False] + [True] * len(calls)
         await asyncio.sleep(0)
         node.check_reply(await node.start_search().future)
 

@@ -101,6 +101,7 @@ NODE_METHODS = {
         list_file_documents count_private_documents link_chunks delete_legacy_chunks
         find_chunk_ids list_case_documents read_documents search_site_bulk read_rows await_retirement
         get_search_counters get_site_status gateway_heartbeat adopt_record read_model
+        adopt_sharing_rules
         read_policy describe_policy commit_admin_action read_tokens read_wall_time verify_site_id read_audit
         review_access_request decide_access_request list_access_requests ping_node forward_call
         open_export read_export close_export import_entries erase_dead_rows find_padded_ids

@@ -20,7 +20,7 @@ from tenbridge.audit.chain import (
 )
 from tenbridge.errors import CorruptionError, NotFoundError
 from tenbridge.protocol.admin_api import AuditQuery, AuditRecord
-from tenbridge.protocol.audit import AuditChunk, Event, QueryOrigin, ServedBatch
+from tenbridge.protocol.audit import AuditChunk, Event, ServedBatch, decode_origins
 
 # These bound the time that one page takes from a process that also serves searches.
 MAX_SCANNED_BYTES = 64 * 1024 * 1024
@@ -38,7 +38,6 @@ MAX_ERRORS_PER_FILE = 3
 
 _decode_payload = msgspec.msgpack.Decoder(list[msgspec.Raw]).decode
 _decode_record = msgspec.msgpack.Decoder(Event | ServedBatch).decode
-_decode_origins = msgspec.msgpack.Decoder(list[QueryOrigin]).decode
 
 
 class ChainSummary(msgspec.Struct, kw_only=True):
@@ -246,24 +245,26 @@ def _expand_record(record: Event | ServedBatch, sequence: int, process: str) -> 
 
 def _expand_batch(batch: ServedBatch) -> list[Event]:
     """Return one event per query. A caller that misstates its origins cannot hide how many it sent."""
-    fields = {"site": batch.site, "gateway": batch.gateway, "admitted": batch.is_admitted}
-    try:
-        origins = _decode_origins(batch.origins)
-    except (ValueError, RecursionError):
-        origins = []
-    if len(origins) != batch.query_count:
-        return [Event(batch.time, "foreign_search", None, None, None, fields)] * batch.query_count
-    return [
-        Event(
-            batch.time,
-            "foreign_search",
-            each.request_id.hex(),
-            each.pseudonym.hex(),
-            None,
-            fields | {"purpose": each.purpose},
-        )
-        for each in origins
-    ]
+    origins, events = decode_origins(batch.origins, batch.query_count), []
+    id_lists = [msgspec.msgpack.decode(each) for each in (batch.hit_ids, batch.identifier_hit_ids) if each]
+    for index in range(batch.query_count):
+        fields: dict[str, object] = {
+            "site": batch.site,
+            "gateway": batch.gateway,
+            "admitted": batch.is_admitted,
+        }
+        request_id = user = None
+        if origins:
+            origin = origins[index]
+            request_id, user, fields["purpose"] = (
+                origin.request_id.hex(),
+                origin.pseudonym.hex(),
+                origin.purpose,
+            )
+        if hit_ids := [each for ids in id_lists for each in ids[index]]:
+            fields["hit_ids"] = list(dict.fromkeys(hit_ids))
+        events.append(Event(batch.time, "foreign_search", request_id, user, None, fields))
+    return events
 
 
 def _is_match(record: AuditRecord, query: AuditQuery) -> bool:

@@ -1,5 +1,6 @@
 """Commands for a site's policy."""
 
+import json
 from collections.abc import Iterable
 from typing import TYPE_CHECKING, Annotated, Any
 
@@ -7,7 +8,7 @@ import typer
 
 from tenbridge.cli.connection import Connection, JsonFlag, add_connection_options
 from tenbridge.cli.output import print_diagnostic, print_json, print_table, print_text
-from tenbridge.cli.search_options import warn_about_field_names
+from tenbridge.cli.search_options import parse_filter, warn_about_field_names
 from tenbridge.errors import InvalidRequestError
 
 if TYPE_CHECKING:
@@ -87,6 +88,57 @@ def set_quota(
         _change_policy(connection, as_json, quotas=dict.fromkeys(members, value))
     else:
         _change_policy(connection, as_json, default_quota=value)
+
+
+@app.command("share")
+@add_connection_options
+def set_share_filter(
+    connection: Connection,
+    members: Members = None,
+    conditions: Annotated[
+        list[str] | None,
+        typer.Option("--filter", metavar="FIELD=VALUE", help="A condition, as in `search`. Repeatable."),
+    ] = None,
+    shares_all: Annotated[
+        bool, typer.Option("--everything", help="Exempt the members from the default.")
+    ] = False,
+    remove: Annotated[bool, typer.Option("--remove", help="Remove the filter.")] = False,
+    as_json: JsonFlag = False,
+) -> None:
+    """Limit some members or, without names, every other member to the documents that pass a filter."""
+    if bool(conditions) + shares_all + remove != 1:
+        raise InvalidRequestError("pass one of --filter, --everything and --remove")
+    members, share_filter = members or ["*"], parse_filter(conditions or (), ())
+    with connection.open_gateway("admin") as client:
+        policy = client.get_policy()
+        if remove and (unknown_members := sorted(set(members) - policy.share_filters.keys())):
+            raise InvalidRequestError(f"members={unknown_members} have no share filter")
+        share_filters = {site: each for site, each in policy.share_filters.items() if site not in members}
+        share_filters |= {} if remove else dict.fromkeys(members, share_filter)
+        policy = client.change_policy(share_filters=share_filters, if_revision=policy.revision)
+    _print_policy(policy, as_json)
+
+
+@app.command("require-purpose")
+@add_connection_options
+def set_purpose_requirement(
+    connection: Connection,
+    is_enabled: Annotated[bool, typer.Argument(metavar="on|off")],
+    as_json: JsonFlag = False,
+) -> None:
+    """Refuse other members' searches that state no purpose."""
+    _change_policy(connection, as_json, require_purpose=is_enabled)
+
+
+@app.command("default-private")
+@add_connection_options
+def set_private_default(
+    connection: Connection,
+    is_enabled: Annotated[bool, typer.Argument(metavar="on|off")],
+    as_json: JsonFlag = False,
+) -> None:
+    """Make new documents private unless they are saved with a false flag."""
+    _change_policy(connection, as_json, default_private=is_enabled)
 
 
 @app.command("send-terms")
@@ -181,6 +233,12 @@ def _print_policy(policy: "PolicyResponse", as_json: bool) -> None:
         ("serving other members", "yes" if policy.serve_foreign and not policy.closed_reason else "NO"),
         ("blocked members", ", ".join(policy.blocked_sites) or None),
         ("released fields", ", ".join(policy.released_fields) or None),
+        *(
+            (f"share filter, {'default' if site == '*' else site}", json.dumps(each, ensure_ascii=False))
+            for site, each in policy.share_filters.items()
+        ),
+        ("new documents without a flag", "private" if policy.default_private else "shared"),
+        ("purpose", "required" if policy.require_purpose else "optional"),
         ("matched terms", "released" if policy.release_matched_terms else "withheld"),
         ("own searches send terms", "yes" if policy.send_terms else "no"),
         ("queries per minute, default", policy.default_quota or "unlimited"),

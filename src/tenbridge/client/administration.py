@@ -16,6 +16,7 @@ from tenbridge.protocol.admin_api import (
     AuditQuery,
     PolicyChange,
     PolicyResponse,
+    ShareFilters,
     TokenList,
     TokenRequest,
     TokenResponse,
@@ -43,6 +44,9 @@ def change_policy(
     excluded_terms: Sequence[str] | UnsetType = UNSET,
     send_terms: bool | UnsetType = UNSET,
     release_matched_terms: bool | UnsetType = UNSET,
+    require_purpose: bool | UnsetType = UNSET,
+    default_private: bool | UnsetType = UNSET,
+    share_filters: ShareFilters | UnsetType | None = UNSET,
     reopen: bool = False,
     if_revision: int | None = None,
     if_closure_id: int | None = None,
@@ -52,6 +56,8 @@ def change_policy(
     Quotas are in queries per minute, and None removes one. `train` and `excluded_terms` apply from the next
     round on. `reopen` ends the closure that follows a restore or a loss of data. Without `send_terms`, the
     site's own searches rank densely. Without `release_matched_terms`, other members get no `matched_terms`.
+    `share_filters` replaces all filters. Each limits one member, or with "*" every other, to the documents
+    whose metadata passes it.
     """
     change = PolicyChange(
         released_fields=UNSET
@@ -66,6 +72,9 @@ def change_policy(
         excluded_terms=UNSET if excluded_terms is UNSET else _list_names("excluded_terms", excluded_terms),
         send_terms=send_terms,
         release_matched_terms=release_matched_terms,
+        require_purpose=require_purpose,
+        default_private=default_private,
+        share_filters=share_filters,
         reopen=reopen,
         if_revision=if_revision,
         if_closure_id=if_closure_id,

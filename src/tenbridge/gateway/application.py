@@ -78,17 +78,12 @@ class GatewayProcess(ABC):
 
         auditor = SearchAuditor(msgspec.structs.replace(config, pseudonym_key=pseudonym_key))
         search_routes = SearchRoute(engine, metrics, auditor).list_routes()
+        admin_routes = AdminRoutes(
+            config, network, site, self.named_tokens, self.expire_tokens, self.save_policy_copy, audit
+        )
         routes = [
             *(replace(route, count_refusal=count_search_error, is_read_only=True) for route in search_routes),
-            *AdminRoutes(
-                config,
-                network,
-                site,
-                self.named_tokens,
-                self.expire_tokens,
-                self.save_policy_copy,
-                audit,
-            ).list_routes(),
+            *admin_routes.list_routes(),
             *ConsoleRoutes(network, consortium).list_routes(),
             *AuditRoutes(config.name, self.query_audit, site).list_routes(),
             *DocumentRoutes(site, consortium.settings.lease_duration_s, large_budget).list_routes(),
@@ -96,7 +91,7 @@ class GatewayProcess(ABC):
             *AccessRequestRoutes(network, audit, versions).list_routes(),
             *ErasureRoute(site, audit).list_routes(),
             *BackupRoutes(site).list_routes(),
-            *RestoreRoutes(site, large_budget).list_routes(),
+            *RestoreRoutes(site, large_budget, admin_routes.reinstate_sharing_rules).list_routes(),
             *StatusRoutes(
                 config.name, engine, versions, site, self.read_figures, self.render_metrics
             ).list_routes(),

@@ -41,6 +41,11 @@ def list_hit_rows(block: bytes) -> list[tuple[int, int]]:
     return list(dict.fromkeys(_call_parser(hits.list_rows, block)))
 
 
+def encode_hit_ids(block: bytes) -> bytes:
+    """Return the ids of each query's hits, as a MessagePack array of arrays."""
+    return _call_parser(hits.encode_ids, block)
+
+
 def split_hit_block(block: bytes) -> list[bytes]:
     """Return a block for each query."""
     offsets = _call_parser(hits.list_offsets, block)

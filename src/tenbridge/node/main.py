@@ -45,6 +45,7 @@ from tenbridge.node.state.readmission import ReadmissionService
 from tenbridge.node.state.reserved_ids import check_reserved_ids
 from tenbridge.node.state.rollout import SiteControl
 from tenbridge.node.state.shards import LocalShards
+from tenbridge.node.state.sharing import SharingService
 from tenbridge.node.state.versions import VersionSlots
 from tenbridge.node.status import StatusService
 from tenbridge.node.worker.client import WorkerClient
@@ -144,6 +145,7 @@ async def _run_services(
     CaseDeletionService(network, shards, control)
     LegacyChunkService(network, shards, DocumentLookupService(network, shards))
     policy = PolicyService(network, shards, directory, tasks)
+    SharingService(network, shards, tasks)
     SearchService(network, consortium, shards, control, policy, audit, budget)
     ForeignAccessService(network, audit)
     ShardAccessService(network, shards, loss_guard)

@@ -3,12 +3,12 @@
 from datetime import datetime
 from typing import Annotated, Any, Literal
 
-from msgspec import UNSET, Meta, Struct, UnsetType, field
+from msgspec import UNSET, Meta, Struct, UnsetType, field, json
 
 from tenbridge.config import TokenRole
 from tenbridge.errors import InvalidRequestError
 from tenbridge.protocol.api import RequestBody
-from tenbridge.protocol.policy import Quota
+from tenbridge.protocol.policy import Quota, ShareFilter
 
 DEFAULT_TOKEN_LIFETIME_S = 90 * 86_400
 MAX_TOKEN_LIFETIME_S = 3_650 * 86_400
@@ -16,6 +16,26 @@ MAX_TOKEN_LIFETIME_S = 3_650 * 86_400
 TokenState = Literal["valid", "expired", "revoked", "suspended"]
 FieldNames = Annotated[list[Annotated[str, Meta(min_length=1, max_length=256)]], Meta(max_length=256)]
 SiteNames = Annotated[list[str], Meta(max_length=1024)]
+# By member, or "*" for every other: a filter as in a search, or several that must all hold.
+ShareFilters = dict[str, dict[str, Any] | list[dict[str, Any]]]
+
+
+def encode_share_filters(share_filters: ShareFilters) -> dict[str, ShareFilter]:
+    return {
+        site: tuple(
+            json.encode(each, order="sorted").decode()
+            for each in (filters if isinstance(filters, list) else [filters])
+            if each
+        )
+        for site, filters in sorted(share_filters.items())
+    }
+
+
+def describe_share_filters(share_filters: dict[str, ShareFilter]) -> ShareFilters:
+    return {
+        site: list(map(json.decode, texts)) if len(texts) > 1 else json.decode(texts[0] if texts else "{}")
+        for site, texts in share_filters.items()
+    }
 
 
 class PolicyChange(RequestBody, frozen=True, kw_only=True):
@@ -23,6 +43,7 @@ class PolicyChange(RequestBody, frozen=True, kw_only=True):
 
     With `if_revision`, the change applies only to that revision. `reopen` ends the closure that follows a
     loss of data. With `if_closure_id`, it is refused if a further loss has closed the site.
+    `share_filters` replaces all filters.
     """
 
     released_fields: FieldNames | UnsetType = UNSET
@@ -35,6 +56,9 @@ class PolicyChange(RequestBody, frozen=True, kw_only=True):
     excluded_terms: list[str] | UnsetType = UNSET
     send_terms: bool | UnsetType = UNSET
     release_matched_terms: bool | UnsetType = UNSET
+    require_purpose: bool | UnsetType = UNSET
+    default_private: bool | UnsetType = UNSET
+    share_filters: ShareFilters | UnsetType | None = UNSET
     reopen: bool = False
     if_revision: Annotated[int, Meta(ge=-(1 << 62), le=1 << 62)] | None = None
     if_closure_id: Annotated[int, Meta(ge=0, le=1 << 62)] | None = None
@@ -60,6 +84,9 @@ class PolicyResponse(Struct, frozen=True, kw_only=True):
     release_matched_terms: bool
     closed_reason: str | None
     closure_id: int | None = None
+    require_purpose: bool = False
+    default_private: bool = False
+    share_filters: ShareFilters = {}
 
 
 class TokenRequest(RequestBody, frozen=True):

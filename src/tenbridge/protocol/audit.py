@@ -32,6 +32,18 @@ class QueryOrigin(Struct, array_like=True, gc=False):
     purpose: str | None
 
 
+_decode_origins = msgpack.Decoder(list[QueryOrigin]).decode
+
+
+def decode_origins(origins: bytes, query_count: int) -> list[QueryOrigin]:
+    """Return one origin per query, or none if the caller has misstated them."""
+    try:
+        items = _decode_origins(origins)
+    except (ValueError, RecursionError):
+        return []
+    return items if len(items) == query_count else []
+
+
 def split_origins(origins: bytes, index: int) -> tuple[bytes, bytes]:
     """Split an encoded list of `QueryOrigin` before `index`. A malformed one gives no origins."""
     try:
@@ -42,7 +54,10 @@ def split_origins(origins: bytes, index: int) -> tuple[bytes, bytes]:
 
 
 class ServedBatch(Struct, array_like=True, gc=False, tag=2):
-    """A batch that reached a node. `origins` is the caller's encoded list of `QueryOrigin`, stored unread."""
+    """A batch that reached a node. `origins` is the caller's encoded list of `QueryOrigin`, stored unread.
+
+    `hit_ids` and `identifier_hit_ids` are empty, or the reply's ids as a MessagePack array per query.
+    """
 
     time: float
     site: str
@@ -50,6 +65,8 @@ class ServedBatch(Struct, array_like=True, gc=False, tag=2):
     is_admitted: bool
     query_count: int
     origins: bytes
+    hit_ids: bytes = b""
+    identifier_hit_ids: bytes = b""
 
 
 class AuditChunk(Struct, frozen=True):

@@ -1,5 +1,6 @@
 """A site's policy toward other members, and its named tokens. Shard 0's log replicates both."""
 
+import unicodedata
 from typing import Annotated
 
 from msgspec import Meta, Struct
@@ -9,7 +10,11 @@ from tenbridge.protocol.method import Caller, Empty, Method
 
 REASON_SEPARATOR = "; "
 RESTORE_REASON = "it was restored from nothing"
+# The key of the share filter for the members that have none of their own.
+OTHER_MEMBERS = "*"
 
+# Filters that a document must all pass. They are JSON, because keys depend on the term index's format.
+ShareFilter = tuple[str, ...]
 Quota = Annotated[int, Meta(ge=1, le=1_000_000_000)]
 
 
@@ -38,6 +43,9 @@ class SitePolicy(Struct, frozen=True, kw_only=True):
     settings_revision: int | None = None
     send_terms: bool = True
     release_matched_terms: bool = True
+    require_purpose: bool = False
+    default_private: bool = False
+    share_filters: dict[str, ShareFilter] = {}
 
     def get_settings_revision(self) -> int:
         """This orders copies, because a closure also moves an outdated policy's `revision` to the present."""
@@ -51,6 +59,46 @@ class SitePolicy(Struct, frozen=True, kw_only=True):
 
     def get_quota(self, site: str) -> int | None:
         return self.quotas.get(site, self.default_quota)
+
+    def get_share_filter(self, site: str) -> ShareFilter:
+        return _get_share_filter(self.share_filters, site) if self.share_filters else ()
+
+    def admits_purpose(self, purpose: str | None) -> bool:
+        return not self.require_purpose or is_stated_purpose(purpose)
+
+
+class SharingRules(Struct, frozen=True):
+    """A shard's copy of the part of the policy that its puts and access requests obey."""
+
+    revision: int = 0
+    default_private: bool = False
+    share_filters: dict[str, ShareFilter] = {}
+
+    def get_share_filter(self, site: str) -> ShareFilter:
+        return _get_share_filter(self.share_filters, site)
+
+    def get_private_default(self, policy: SitePolicy) -> bool:
+        """Return `default_private` under the newer `policy`. One that a loss has reset relaxes nothing."""
+        return policy.default_private or (policy.is_reset and self.default_private)
+
+    def adopt_policy(self, policy: SitePolicy) -> "SharingRules":
+        if policy.revision <= self.revision:
+            return self
+        return SharingRules(policy.revision, self.get_private_default(policy), policy.share_filters)
+
+
+class ShardPolicy(Struct, frozen=True):
+    shard: int
+    policy: SitePolicy
+
+
+def is_stated_purpose(purpose: str | None) -> bool:
+    """Spaces, control characters and invisible ones state nothing."""
+    return any(unicodedata.category(character)[0] not in "CZ" for character in purpose or "")
+
+
+def _get_share_filter(share_filters: dict[str, ShareFilter], site: str) -> ShareFilter:
+    return share_filters.get(site, share_filters.get(OTHER_MEMBERS, ()))
 
 
 class TrainingSettings(Struct, frozen=True):
@@ -107,6 +155,9 @@ REPORT_QUOTA_USAGE = Method("report_quota_usage", dict[str, QuotaUsage], Empty, 
 READ_CONFIGURED_TRAINING = Method("read_configured_training", Empty, TrainingSettings, Caller.OWN_NODE)
 # Returns the node's time of day, in seconds since the epoch.
 READ_WALL_TIME = Method("read_wall_time", Empty, float, Caller.OWN_GATEWAY)
+
+# Served by the shard's leader.
+ADOPT_SHARING_RULES = Method("adopt_sharing_rules", ShardPolicy, Empty, Caller.OWN_GATEWAY)
 
 # Served by the replicas of shard 0. `READ_TOKENS` takes the caller's token revision.
 READ_POLICY = Method("read_policy", Empty, SitePolicy, Caller.OWN_NODE | Caller.OWN_GATEWAY)

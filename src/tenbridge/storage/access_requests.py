@@ -6,7 +6,8 @@ A change is written in the document store's batch, so a delete and the end of it
 import hashlib
 import heapq
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable, Mapping
+from itertools import repeat
 
 import msgspec
 from msgspec.structs import replace
@@ -64,8 +65,15 @@ def _check_state(header: _Header, decision: Decision) -> None:
 
 
 class AccessRequestStore:
-    def __init__(self, store: DocumentStore) -> None:
+    """`match_share_filter` says for each document whether it passes the filter for a member."""
+
+    def __init__(
+        self,
+        store: DocumentStore,
+        match_share_filter: Callable[[str, Iterable[Document]], Iterable[bool]] = lambda *_: repeat(True),
+    ) -> None:
         self._store = store
+        self._match_share_filter = match_share_filter
         self._headers: dict[str, _Header] = {}
         self._ids_by_member: defaultdict[str, set[str]] = defaultdict(set)
         # The requests that have not ended, by encoded document id.
@@ -97,7 +105,7 @@ class AccessRequestStore:
                 f"site={request.requester_site!r} has reached the limit of {MAX_PENDING_REQUESTS} pending "
                 f"requests per shard at site={request.site!r}"
             )
-        if self.find_document(request.document_id) is None:
+        if self._list_withheld_requests([request]):
             raise NotFoundError(f"id={request.document_id!r} names no document that this site shares")
         excess_count = len(stored) + 1 - MAX_STORED_REQUESTS
         for header in heapq.nsmallest(excess_count, finished, key=lambda header: header.cursor):
@@ -156,15 +164,48 @@ class AccessRequestStore:
                 self._end_request(request_id, reason)
 
     def list_erasable_requests(self) -> list[str]:
-        """Return the ended requests that still name a deleted or private document.
+        """Return the ended requests that still name a deleted, private or filtered document.
 
-        Both count, so that a requester cannot tell one from the other.
+        All count, so that a requester cannot tell one from the other.
         """
         requests = (header.request for header in self._headers.values())
-        ended = [each for each in requests if each.state == "ended" and each.document_id]
-        rows = self._store.find_rows([each.document_id for each in ended])
-        shared_ids = {each for each, row in rows.items() if self._store.shared_rows.is_live(row)}
-        return [each.request_id for each in ended if each.document_id not in shared_ids]
+        return self._list_withheld_requests(
+            each for each in requests if each.state == "ended" and each.document_id
+        )
+
+    def end_filtered_requests(self, new_records: Mapping[bytes, bytes] | None = None) -> None:
+        """End the requests whose document fails the requester's share filter, as if it had become private.
+
+        With `new_records`, by id, only those documents are checked, and with that content.
+        """
+        ids = self._open_ids if new_records is None else self._open_ids.keys() & new_records.keys()
+        requests = [
+            self._headers[each].request for document_id in ids for each in self._open_ids[document_id]
+        ]
+        for request_id in self._list_withheld_requests(requests, new_records):
+            self._end_request(request_id, "document_private")
+
+    def _list_withheld_requests(
+        self, requests: Iterable[AccessRequest], new_records: Mapping[bytes, bytes] | None = None
+    ) -> list[str]:
+        """Return the ids of the requests whose document the requester's site may not find."""
+        store, withheld_ids = self._store, []
+        rows_by_member: defaultdict[str, dict[str, int]] = defaultdict(dict)
+        for request in requests:
+            if (row := store.find_row(request.document_id)) is not None and store.shared_rows.is_live(row):
+                rows_by_member[request.requester_site][request.request_id] = row
+            else:
+                withheld_ids.append(request.request_id)
+
+        def read_document(row: int) -> Document:
+            if new_records is None:
+                return store.open_reader().read_documents([row])[0]
+            return decode_document(new_records[store.rows.get_id(row)])
+
+        for site, rows in rows_by_member.items():
+            flags = self._match_share_filter(site, map(read_document, rows.values()))
+            withheld_ids += [each for each, is_shared in zip(rows, flags, strict=False) if not is_shared]
+        return withheld_ids
 
     def erase_document_ids(self) -> None:
         for header in map(self._get_header, self.list_erasable_requests()):

@@ -13,7 +13,12 @@ from tenbridge.errors import (
     NotFoundError,
     TenbridgeError,
 )
-from tenbridge.protocol.admin_api import PolicyChange, PolicyResponse
+from tenbridge.protocol.admin_api import (
+    PolicyChange,
+    PolicyResponse,
+    describe_share_filters,
+    encode_share_filters,
+)
 from tenbridge.protocol.administration import (
     AdminAction,
     AdminOutcome,
@@ -22,7 +27,13 @@ from tenbridge.protocol.administration import (
     TokenRevocation,
 )
 from tenbridge.protocol.data_loss import DataLoss, PolicyCopy
-from tenbridge.protocol.policy import REASON_SEPARATOR, SitePolicy, StoredToken, TrainingSettings
+from tenbridge.protocol.policy import (
+    OTHER_MEMBERS,
+    REASON_SEPARATOR,
+    SitePolicy,
+    StoredToken,
+    TrainingSettings,
+)
 from tenbridge.storage.policy_recovery import PolicyRecovery, add_restrictions
 
 MAX_TOKENS = 5_000
@@ -66,6 +77,7 @@ class AccessState(msgspec.Struct):
     def describe_policy(self) -> PolicyResponse:
         policy, training = msgspec.to_builtins((self.policy, self.training), order="deterministic")
         policy["closure_id"] = self.policy.closure_revision if self.policy.closed_reason else None
+        policy["share_filters"] = describe_share_filters(self.policy.share_filters)
         return msgspec.convert(policy | training, PolicyResponse)
 
     def set_policy(self, policy: SitePolicy) -> TenbridgeError | None:
@@ -212,10 +224,13 @@ class AccessState(msgspec.Struct):
     def _check_change(self, change: PolicyChange, other_sites: list[str]) -> None:
         """A misspelt name would leave the intended member served. A former member can still be removed."""
         policy = self.policy
-        known_sites = {*other_sites, *policy.blocked_sites, *policy.quotas}
-        for parameter in ("block_sites", "unblock_sites", "quotas"):
-            for site in getattr(change, parameter):
-                if site not in known_sites:
+        known_sites = {*other_sites, *policy.blocked_sites, *policy.quotas, *policy.share_filters}
+        for parameter in ("block_sites", "unblock_sites", "quotas", "share_filters"):
+            for site in getattr(change, parameter) or ():
+                if site not in known_sites - {OTHER_MEMBERS} and (parameter, site) != (
+                    "share_filters",
+                    OTHER_MEMBERS,
+                ):
                     raise InvalidRequestError(f"{parameter} names site={site!r}, which is not another member")
         if change.if_revision not in (None, policy.revision):
             raise ConflictError(f"if_revision={change.if_revision} differs from revision={policy.revision}")
@@ -240,6 +255,15 @@ class AccessState(msgspec.Struct):
             release_matched_terms=policy.release_matched_terms
             if change.release_matched_terms is UNSET
             else change.release_matched_terms,
+            require_purpose=policy.require_purpose
+            if change.require_purpose is UNSET
+            else change.require_purpose,
+            default_private=policy.default_private
+            if change.default_private is UNSET
+            else change.default_private,
+            share_filters=policy.share_filters
+            if change.share_filters is UNSET
+            else encode_share_filters(change.share_filters or {}),
             is_reset=False,
             reset_settings=frozenset(
                 name for name in policy.reset_settings if getattr(change, name) is UNSET and not change.reopen

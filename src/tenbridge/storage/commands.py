@@ -334,6 +334,12 @@ class SetPlacementCommand(BaseCommand, tag=100):
     max_revision: int
 
 
+class AdoptSharingRulesCommand(BaseCommand, tag=150):
+    """Ends the access requests that `policy` forbids. Has no effect unless it is newer than the shard's."""
+
+    policy: SitePolicy
+
+
 Command = (
     PutCommand
     | PutKeepingFlagsCommand
@@ -379,6 +385,7 @@ Command = (
     | ImportEntriesCommand
     | RestorePolicyCommand
     | SetPlacementCommand
+    | AdoptSharingRulesCommand
 )
 
 encode_command = msgspec.msgpack.Encoder().encode

@@ -59,4 +59,10 @@ def _combine_restrictions(first: SitePolicy, second: SitePolicy) -> SitePolicy:
         },
         send_terms=first.send_terms and is_allowed("send_terms"),
         release_matched_terms=first.release_matched_terms and is_allowed("release_matched_terms"),
+        require_purpose=first.require_purpose or second.require_purpose,
+        default_private=first.default_private or second.default_private,
+        share_filters={
+            site: tuple(dict.fromkeys(first.get_share_filter(site) + second.get_share_filter(site)))
+            for site in sorted(first.share_filters | second.share_filters)
+        },
     )

@@ -9,12 +9,18 @@ from tenbridge.storage.commands import PutCommand, PutKeepingFlagsCommand, PutRe
 from tenbridge.storage.document_store import DocumentStore
 
 
-def resolve_private_flags(command: PutKeepingFlagsCommand, store: DocumentStore) -> PutCommand:
+def resolve_private_flags(
+    command: PutKeepingFlagsCommand, store: DocumentStore, default_private: bool = False
+) -> PutCommand:
     """Return the command with explicit flags. A repeated id inherits from its previous occurrence.
 
-    A record's further chunks count as repetitions of its id, so that it has one flag.
+    A record's further chunks count as repetitions of its id, so that it has one flag. With
+    `default_private`, a new document inherits a true flag.
     """
     private_ids = store.find_private_ids(command.ids)
+    if default_private:
+        rows = zip(command.ids, store.find_live_rows(command.ids), strict=True)
+        private_ids.update(document_id for document_id, row in rows if row is None)
     if not private_ids and not command.private_indexes:
         return command
     ids = command.ids

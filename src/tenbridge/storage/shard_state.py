@@ -2,7 +2,9 @@
 
 import logging
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Sequence
+from functools import partial
+from itertools import repeat
 from pathlib import Path
 from typing import Any, cast
 
@@ -18,9 +20,10 @@ from tenbridge.errors import (
 )
 from tenbridge.protocol.configuration import Configuration, ConfigureCommand
 from tenbridge.protocol.data_loss import DataLoss
-from tenbridge.protocol.documents import decode_document
+from tenbridge.protocol.documents import Document, decode_document
 from tenbridge.protocol.generations import GENERATION_DURATION_MS, get_generation
 from tenbridge.protocol.placement import SitePlacement
+from tenbridge.protocol.policy import ShareFilter, SharingRules
 from tenbridge.protocol.versions import Manifest, RolloutRecord, Signed
 from tenbridge.rollout.signing import decode_signed
 from tenbridge.rollout.witness import WitnessState
@@ -35,6 +38,7 @@ from tenbridge.storage.commands import (
     AddTokenCommand,
     AdminCommand,
     AdoptRecordCommand,
+    AdoptSharingRulesCommand,
     AdvanceKeyEpochCommand,
     ChangeRecoveryCommand,
     CloseSiteCommand,
@@ -86,6 +90,7 @@ _RESTORED_RESULT = "restored"
 
 KeyedCommand = PutCommand | DeleteCommand | DeleteRowsCommand | AddPairsCommand
 _RecordsCommand = PutRecordsCommand | DeleteRecordsCommand
+_MetadataMatcher = Callable[[Sequence[bytes], ShareFilter], list[bool]]
 
 
 def create_expired_key_error() -> ConflictError:
@@ -112,12 +117,21 @@ class ControlState(msgspec.Struct):
     witness: WitnessState = msgspec.field(default_factory=WitnessState)
     access: AccessState = msgspec.field(default_factory=AccessState)
     placement: SitePlacement | None = None
+    sharing: SharingRules = msgspec.field(default_factory=SharingRules)
 
     def close_site(self, loss: DataLoss, time_ms: int) -> None:
         """Only a loss of shard 0 affects tokens or the policy, and that shard holds the witness too."""
         if loss.loss_id not in self.access.policy.loss_ids and (loss.suspends_tokens or loss.resets_policy):
             self.witness.is_recovering = True
         self.access.close_site(loss, time_ms)
+
+
+def _match_share_filter(
+    control: ControlState, match_metadata: _MetadataMatcher, site: str, documents: Iterable[Document]
+) -> Iterable[bool]:
+    if not (share_filter := control.sharing.get_share_filter(site)):
+        return repeat(True)
+    return match_metadata([document.metadata for document in documents], share_filter)
 
 
 class ShardState:
@@ -129,7 +143,16 @@ class ShardState:
     control: ControlState
     record: RolloutRecord | None
 
-    def __init__(self, directory: Path, *, is_replicated: bool, holds_policy: bool = False) -> None:
+    def __init__(
+        self,
+        directory: Path,
+        *,
+        is_replicated: bool,
+        holds_policy: bool = False,
+        match_metadata: _MetadataMatcher = lambda metadata_list, _: [False] * len(metadata_list),
+    ) -> None:
+        """`match_metadata` is that of `terms/sharing.py`. Without it, no document passes a share filter."""
+        self._match_metadata = match_metadata
         self._holds_policy = holds_policy
         self.on_vectors: Callable[[int, int, dict[str, bytes]], None] = lambda first_row, count, vectors: None
         self.on_records: Callable[[int, list[bytes]], None] = lambda first_row, records: None
@@ -280,7 +303,9 @@ class ShardState:
             self.control = self.store.read_value("control", ControlState, ControlState())
             self.configuration = self.store.read_value(CONFIGURATION_VALUE, cast(Any, Configuration), None)
             self._load_manifests()
-            self.access_requests = AccessRequestStore(self.store)
+            self.access_requests = AccessRequestStore(
+                self.store, partial(_match_share_filter, self.control, self._match_metadata)
+            )
             self.term_history = TermHistory(self.store)
             self.recovery = ShardRecovery(self.store, self.term_history, self.access_requests)
         self.applied_index, self.applied_term = self.store.applied_index, self.store.applied_term
@@ -345,7 +370,15 @@ class ShardState:
             if isinstance(command, PutKeepingFlagsCommand):
                 if command.removes_pairs:
                     self.store.update_pairs(command.ids, command.records)
-                features, command = command.features, resolve_private_flags(command, self.store)
+                features = command.features
+                command = resolve_private_flags(command, self.store, self.control.sharing.default_private)
+            if self.control.sharing.share_filters:
+                # New metadata may hide a document from a member.
+                rows = zip(command.ids, self.store.find_live_rows(command.ids), strict=True)
+                self.hidden_records.add_ids(document_id for document_id, row in rows if row is not None)
+                self.access_requests.end_filtered_requests(
+                    dict(zip(command.ids, command.records, strict=True))
+                )
             result = self.store.put_documents(command.ids, command.records, command.private_indexes, features)
             self.access_requests.handle_puts(command, compares_records=compares_records)
             self.on_records(result, command.records)
@@ -458,6 +491,10 @@ class ShardState:
             case SetPlacementCommand(placement, max_revision):
                 if control.placement is None or control.placement.revision <= max_revision:
                     control.placement = placement
+            case AdoptSharingRulesCommand(policy):
+                control.sharing = control.sharing.adopt_policy(policy)
+                if control.sharing.share_filters:
+                    self.access_requests.end_filtered_requests()
             case FenceCommand(version):
                 control.fenced_below = max(control.fenced_below, version)
             case AdoptRecordCommand(signed):

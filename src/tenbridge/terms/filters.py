@@ -73,9 +73,17 @@ def create_selection(request: SearchRequest) -> Selection | None:
     )
 
 
+def encode_filter(conditions: dict[str, Any]) -> list[bytes]:
+    """Return the clauses of a filter's conditions on metadata. Raises InvalidRequestError."""
+    return [_encode_condition(*condition) for condition in _split_filter(conditions)]
+
+
 def list_conditions(request: SearchRequest) -> list[tuple[str, _Operands]]:
     """Return the field name and operands of each clause of the selection. Raises InvalidRequestError."""
-    conditions = request.filter or {}
+    return _split_filter(request.filter or {})
+
+
+def _split_filter(conditions: dict[str, Any]) -> list[tuple[str, _Operands]]:
     if len(conditions) > MAX_FILTER_FIELDS:
         raise LimitExceededError(
             f"filter has {len(conditions)} fields, above the limit of {MAX_FILTER_FIELDS}"

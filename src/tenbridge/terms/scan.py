@@ -17,6 +17,7 @@ from tenbridge.index.hits import NO_HITS, join_hit_blocks, list_hit_rows, merge_
 from tenbridge.index.version_index import PreparedScan, VersionIndex
 from tenbridge.protocol.chunk_ids import get_chunk_index, get_record_id
 from tenbridge.protocol.documents import Document
+from tenbridge.protocol.policy import ShareFilter
 from tenbridge.protocol.search import BatchHits, QueryBatch, Selection, is_single_key
 from tenbridge.storage.cases import Group, get_group
 from tenbridge.storage.document_store import DocumentReader
@@ -26,6 +27,7 @@ from tenbridge.terms.hybrid import plan_lexical_search
 from tenbridge.terms.matching import RowMatcher, ShardRow, Snapshots, Steps, is_narrowing_due, list_live_rows
 from tenbridge.terms.release import NO_ROWS
 from tenbridge.terms.shard_terms import TermView
+from tenbridge.terms.sharing import count_unmatched_bytes, select_shared_rows
 
 # Up to this many selected rows are scanned exactly. Beyond it, the vector index chooses.
 MAX_EXACT_ROWS = 50_000
@@ -45,6 +47,7 @@ class ShardScan:
     `selection` replaces that of the batch, because the site's policy may restrict it. Any thread may scan.
     `released_fields` is None for the own site, which finds identifiers in every metadata field.
     A search of the index raises TimeoutError beyond `time_limit_s`. `postings` caches those of `views`.
+    The caller may see only the rows of `snapshots` that pass `share_filter`: see `apply_share_filter`.
     """
 
     index: VersionIndex
@@ -55,6 +58,7 @@ class ShardScan:
     views: Mapping[int, TermView]
     readers: Mapping[int, DocumentReader]
     released_fields: frozenset[str] | None
+    share_filter: ShareFilter = ()
     time_limit_s: float = math.inf
     postings: tuple[tuple[memoryview, ...], ...] | None = None
 
@@ -66,8 +70,23 @@ class ShardScan:
             > max_unindexed_bytes
         ):
             return None
+        if (share_filter := self.share_filter) and (
+            sum([count_unmatched_bytes(view, share_filter) for view in views]) > max_unindexed_bytes
+        ):
+            return None
         postings = tuple([view.get_scored_postings() for view in views])
-        return replace(self, time_limit_s=time_limit_s, postings=postings)
+        return replace(self.apply_share_filter(), time_limit_s=time_limit_s, postings=postings)
+
+    def apply_share_filter(self) -> "ShardScan":
+        """Return a scan in which the rows that fail `share_filter` are dead, as private ones are."""
+        if not self.share_filter:
+            return self
+        snapshots = {
+            shard: select_shared_rows(rows, self.views[shard], self.share_filter)
+            for shard, rows in self.snapshots.items()
+        }
+        scan = self.index.prepare_scan(snapshots, self.exact, self.unfiltered_scan)
+        return replace(self, unfiltered_scan=scan, snapshots=snapshots, share_filter=())
 
     def divide_shards(self, part_count: int) -> "list[ShardScan]":
         """Return scans of disjoint shards, whose hits merge to those of this scan."""
@@ -80,6 +99,8 @@ class ShardScan:
 
     def find_hits(self, batch: QueryBatch) -> Steps[BatchHits]:
         """Raises LimitExceededError beyond the read limit."""
+        if self.share_filter:
+            return (yield from self.apply_share_filter().find_hits(batch))
         selection, requested = self.selection, batch.options.selection
         if selection is None and not batch.identifiers:
             return BatchHits((yield from self._search_index(self.snapshots, batch, batch.limits)))

@@ -17,8 +17,9 @@ from tenbridge._native import terms as native
 from tenbridge.encoder.folding import get_folding_table
 from tenbridge.errors import CorruptionError, UnavailableError
 from tenbridge.files import open_atomically, write_incrementally
-from tenbridge.index.bitmaps import count_set_bits
+from tenbridge.index.bitmaps import Bitmap, count_set_bits
 from tenbridge.index.mapping import guard_mapping, touch_pages, wrap_mapping
+from tenbridge.protocol.policy import ShareFilter
 from tenbridge.storage.rows import RowSnapshot
 
 # The number is the format version. Files of another version are deleted and built again.
@@ -56,7 +57,7 @@ class ChecksummedMapping(np.ndarray[Any, np.dtype[np.uint8]]):
 class Segment:
     """The postings of the rows [start, stop), of which `stored_count` were live at the build."""
 
-    __slots__ = ("content", "path", "scored_postings", "start", "stop", "stored_count")
+    __slots__ = ("content", "path", "scored_postings", "share_matches", "start", "stop", "stored_count")
 
     start: int
     stop: int
@@ -65,6 +66,7 @@ class Segment:
     def __init__(self, content: memoryview, path: Path | None = None) -> None:
         self.content = content
         self.path = path
+        self.share_matches: dict[ShareFilter, Bitmap] = {}  # See `sharing.py`.
         self.start, self.stop, self.stored_count, scored_offset, _ = _FOOTER.unpack(content[-_FOOTER.size :])
         self.scored_postings = content[scored_offset : -_FOOTER.size]
 
@@ -96,6 +98,7 @@ class PendingRows:
         "_segment",
         "byte_count",
         "read_records",
+        "share_matches",
         "start",
         "stop",
     )
@@ -109,6 +112,7 @@ class PendingRows:
     ) -> None:
         self.start, self.stop, self.read_records = start, stop, read_records
         self.byte_count = byte_count
+        self.share_matches: dict[ShareFilter, Bitmap] = {}
         self._segment: Segment | None = None
         self._lock = threading.Lock()
         self._scored_postings: memoryview | None = None

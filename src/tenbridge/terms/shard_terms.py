@@ -16,6 +16,7 @@ from numpy.typing import NDArray
 from tenbridge.errors import CorruptionError, UnavailableError
 from tenbridge.files import list_matching_paths, remove_temporary_files
 from tenbridge.index.bitmaps import count_set_bits
+from tenbridge.protocol.policy import ShareFilter
 from tenbridge.storage.document_store import DocumentReader
 from tenbridge.storage.rows import RowSnapshot
 from tenbridge.terms.merge_policy import compute_size_ratio, select_merged_segments
@@ -86,6 +87,8 @@ class TermView:
         for part in self.pending_parts:
             self.pending_row_count += part.stop - part.start
             self.pending_bytes += part.byte_count
+        # The last argument and result of `select_shared_rows`.
+        self.shared_rows: dict[ShareFilter, tuple[RowSnapshot, RowSnapshot]] = {}
         self._segments: tuple[memoryview, ...] | None = None
         self._scored_postings: tuple[memoryview, ...] | None = None
 

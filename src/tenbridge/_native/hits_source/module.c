@@ -229,6 +229,33 @@ static PyObject *list_rows(PyObject *Py_UNUSED(module), PyObject *block) {
     return rows;
 }
 
+/* Writes a MessagePack type byte and a big-endian length of `size` bytes. */
+static char *write_length(char *output, unsigned char type, uint32_t length, int size) {
+    for (*output++ = type; size--;) *output++ = length >> 8 * size;
+    return output;
+}
+
+static PyObject *encode_ids(PyObject *Py_UNUSED(module), PyObject *block) {
+    enum { STR8 = 0xD9, STR16 = 0xDA, ARRAY32 = 0xDD };
+    if (!validate_block(block, -1, false)) return NULL;
+    const char *position = PyBytes_AS_STRING(block);
+    uint32_t query_count = read_count(&position);
+    PyObject *result = PyBytes_FromStringAndSize(NULL, PyBytes_GET_SIZE(block) + query_count + 1);
+    if (!result) return NULL;
+    char *output = write_length(PyBytes_AS_STRING(result), ARRAY32, query_count, 4);
+    while (query_count--) {
+        uint32_t hit_count = read_count(&position);
+        for (output = write_length(output, ARRAY32, hit_count, 4); hit_count; hit_count--) {
+            Hit hit = read_hit(&position);
+            uint16_t length = hit.header.id_length;
+            output = length > UINT8_MAX ? write_length(output, STR16, length, 2) : write_length(output, STR8, length, 1);
+            output = (char *)memcpy(output, hit.id, length) + length;
+        }
+    }
+    _PyBytes_Resize(&result, output - PyBytes_AS_STRING(result));
+    return result;
+}
+
 static PyObject *list_offsets(PyObject *Py_UNUSED(module), PyObject *block) {
     if (!validate_block(block, -1, false)) return NULL;
     const char *start = PyBytes_AS_STRING(block), *position = start;
@@ -277,6 +304,7 @@ static PyMethodDef methods[] = {
     {"select_hits", select_hits, METH_VARARGS, NULL},
     {"select_detailed_hits", select_detailed_hits, METH_VARARGS, NULL},
     {"list_rows", list_rows, METH_O, NULL},
+    {"encode_ids", encode_ids, METH_O, NULL},
     {"list_offsets", list_offsets, METH_O, NULL},
     {"clear_rows", clear_rows, METH_VARARGS, NULL},
     {"check_block", check_block, METH_VARARGS, NULL},

@@ -35,8 +35,9 @@ from tenbridge.protocol.administration import (
 )
 from tenbridge.protocol.method import Empty
 from tenbridge.protocol.placement import RESIZE_SITE, ResizeRequest, SitePlacement
-from tenbridge.protocol.policy import StoredToken
+from tenbridge.protocol.policy import ADOPT_SHARING_RULES, READ_POLICY, ShardPolicy, SitePolicy, StoredToken
 from tenbridge.security.tokens import NAMED_PREFIX, create_secret, hash_token
+from tenbridge.terms.sharing import check_share_filters
 from tenbridge.transport.network import Network, SiteClient
 from tenbridge.web.authorization import confirm_authorization
 from tenbridge.web.json import create_json_response, decode_json
@@ -133,6 +134,8 @@ class AdminRoutes:
     async def _change_policy(self, request: web.Request) -> web.Response:
         write = await self._read_write(request)
         change = decode_json(write.body, PolicyChange)
+        if change.share_filters:
+            check_share_filters(change.share_filters)
         block = PolicyChange(
             block_sites=change.block_sites, serve_foreign=change.serve_foreign, if_revision=change.if_revision
         )
@@ -145,9 +148,30 @@ class AdminRoutes:
         await self._record_change("policy_change", request, is_deferrable=is_deferrable, change=recorded)
         outcome = await self._commit_action(write, PolicyUpdate(change, self._network.list_foreign_sites()))
         await self._save_policy_copy()
+        if change.default_private is not msgspec.UNSET or change.share_filters is not msgspec.UNSET:
+            await self._spread_sharing_rules(await self._read_policy())
         if change.send_terms is not msgspec.UNSET:
             await asyncio.sleep(PROPAGATION_DELAY_S)
         return create_json_response(outcome.policy)
+
+    async def reinstate_sharing_rules(self) -> None:
+        """Call it before shards that have lost data accept writes, which `default_private` may govern."""
+        await self._save_policy_copy()
+        if (policy := await self._read_policy()).default_private:
+            await self._spread_sharing_rules(policy)
+
+    async def _read_policy(self) -> SitePolicy:
+        return await self._site.call_any(READ_POLICY, Empty(), READ_TIMEOUT_S, 0)
+
+    async def _spread_sharing_rules(self, policy: SitePolicy) -> None:
+        await asyncio.gather(
+            *(
+                self._site.call_leader(
+                    shard, ADOPT_SHARING_RULES, ShardPolicy(shard, policy), self._commit_timeout_s
+                )
+                for shard in range(self._site.entry.shard_count)
+            )
+        )
 
     async def _resize_site(self, request: web.Request) -> web.Response:
         resize = decode_json((await self._read_write(request)).body, ResizeRequest)

@@ -2,7 +2,7 @@
 
 import asyncio
 import io
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 
 import msgspec
 from aiohttp import web
@@ -45,7 +45,10 @@ MAX_KEY_BYTES = 256
 
 
 class RestoreRoutes:
-    def __init__(self, site: SiteClient, large_budget: Budget) -> None:
+    def __init__(
+        self, site: SiteClient, large_budget: Budget, prepare_writes: Callable[[], Awaitable[None]]
+    ) -> None:
+        self._prepare_writes = prepare_writes
         self._site = site
         self._admission = WriteAdmission(large_budget)
 
@@ -133,6 +136,7 @@ class RestoreRoutes:
     async def _finish_restore(self, request: RestoreRequest, *, has_positions: bool) -> RestoreProgress:
         reports = await self._inspect_shards(request)
         actions = plan_finish(request, reports, has_positions=has_positions)
+        await self._prepare_writes()
         return await self._apply_actions(request, reports, actions)
 
     async def _accept_loss(self, request: web.Request) -> web.Response:
@@ -147,6 +151,7 @@ class RestoreRoutes:
         ]
         accepted_shards = [each.shard for each in requests]
         annotate_request(request, shards=accepted_shards)
+        await self._prepare_writes()
         for shard, report in zip(accepted_shards, await self._call_leaders(requests), strict=True):
             if report.refuses_writes:
                 raise ConflictError(f"shard={shard} has lost data again, or has started a restore")

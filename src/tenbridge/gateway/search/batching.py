@@ -10,6 +10,7 @@ from collections.abc import Callable, Iterator
 from tenbridge.clock import read_clock
 from tenbridge.gateway.search.queries import MAX_BATCHED_QUERY_CHARACTERS, Query, Scope
 from tenbridge.loop_lag import TIMER_RESOLUTION_S
+from tenbridge.protocol.policy import is_stated_purpose
 from tenbridge.protocol.search import MAX_BATCH_QUERIES
 
 # The interval is 12 ms with 40 sites. A batch then takes about a third of it from the gateway's event loop.
@@ -62,7 +63,7 @@ class Batcher:
         self._last_flush_time, self._flush_time, self._handle = read_clock(), math.inf, None
         for queries in groups.values():
             for batch in _divide_queries(queries, self._last_flush_time):
-                self._dispatch(batch)
+                self._dispatch(_order_by_purpose(batch))
 
 
 def divide_by_length(queries: list[Query]) -> Iterator[list[Query]]:
@@ -76,6 +77,17 @@ def divide_by_length(queries: list[Query]) -> Iterator[list[Query]]:
         batch.append(query)
         character_count += len(query.request.query)
     yield batch
+
+
+def _order_by_purpose(batch: list[Query]) -> list[Query]:
+    """A site that requires a purpose serves a batch up to its first query without one."""
+    if not any(query.request.purpose for query in batch[1:]):
+        return batch
+    ordered = sorted(batch, key=lambda query: not is_stated_purpose(query.request.purpose))
+    if ordered != batch:
+        for query in ordered:
+            query.deadline = batch[0].deadline
+    return ordered
 
 
 def _divide_queries(queries: list[Query], now: float) -> Iterator[list[Query]]:

@@ -12,6 +12,7 @@ from tenbridge.errors import NotFoundError, PermissionDeniedError, TenbridgeErro
 from tenbridge.limits import MAX_ID_BYTES
 from tenbridge.node.state.data_loss import DataLossGuard
 from tenbridge.node.state.shards import LocalShards, ShardReplica
+from tenbridge.node.state.sharing import require_current_rules, update_sharing_rules
 from tenbridge.protocol import access_requests as methods
 from tenbridge.protocol.access_api import AccessRequest, AccessReview
 from tenbridge.protocol.access_requests import (
@@ -207,6 +208,7 @@ class ShardAccessService:
         _require_rollout_record(replica)
         if await self._loss_guard.read_closed_reason(replica):
             raise _create_service_error(request.site, request.requester_site)
+        await update_sharing_rules(self._shards, replica)
         await replica.commit_command(AddAccessRequestCommand(request, keeps_approvals=True))
         # A repeated request may already be approved. Content leaves only through an audited read.
         return msgspec.structs.replace(
@@ -228,6 +230,7 @@ class ShardAccessService:
         replica = self._get_replica(request_id)
         await replica.log.confirm_read()
         _require_rollout_record(replica)
+        require_current_rules(self._shards, replica)
         return msgspec.json.encode(replica.state.access_requests.read_request(request_id))
 
     async def _review_request(self, caller: Identity, request_id: str) -> bytes:

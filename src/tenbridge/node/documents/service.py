@@ -22,6 +22,7 @@ from tenbridge.node.state.backlog import BacklogLimiter
 from tenbridge.node.state.data_loss import DataLossGuard
 from tenbridge.node.state.rollout import SiteControl
 from tenbridge.node.state.shards import LocalShards, ShardReplica
+from tenbridge.node.state.sharing import update_sharing_rules
 from tenbridge.node.state.versions import VersionSlots
 from tenbridge.protocol.documents import (
     ADD_TRAINING_PAIRS,
@@ -168,6 +169,7 @@ class DocumentService:
         documents = request.documents
         await self._control.update_shard_record(replica)
         replica.require_writable()
+        await update_sharing_rules(self._shards, replica)
         await self._loss_guard.require_record_links(replica, [document.id for document in documents])
         vectors, features = await self.embed_documents(replica, [document.text for document in documents])
         ids = [document.id.encode() for document in documents]

@@ -6,6 +6,7 @@ from operator import attrgetter
 from tenbridge.clock import read_clock
 from tenbridge.fanout.state import combine_failures
 from tenbridge.node.state.snapshot import NodeSnapshot
+from tenbridge.protocol.policy import ShareFilter
 from tenbridge.protocol.search import Failure, QueryBatch, ShardRequest
 from tenbridge.protocol.versions import Signed
 from tenbridge.replication.leases import ReadLease
@@ -33,6 +34,7 @@ class SearchPlan:
     scan: ShardScan | None = None
     loop_scan: ShardScan | None = None
     released_fields: frozenset[str] | None = None
+    share_filter: ShareFilter = ()
     leases: list[ReadLease] = field(default_factory=list)
 
 
@@ -51,6 +53,7 @@ def plan_search(node: NodeSnapshot, request: ShardRequest, confirmed_shards: tup
         not batch.limits,
         _needs_terms(batch),
         request.policy_revision,
+        node.current_policy.get_share_filter(request.calling_site),
         request.shards,
         confirmed_shards,
     )
@@ -72,11 +75,12 @@ def _create_plan(node: NodeSnapshot, request: ShardRequest, confirmed_shards: tu
         if node.current_policy.revision != request.policy_revision:
             return SearchPlan(failure="incomplete")
         plan.released_fields = node.current_policy.released_fields
+        plan.share_filter = node.current_policy.get_share_filter(request.calling_site)
     for shard in request.shards:
         replica = node.replicas[shard]
         has_lease = replica.log.has_lease(now)
         if shard in confirmed_shards or (has_lease and batch.version >= replica.fenced_below):
-            if failure := _check_replica(node, shard, batch):
+            if failure := _check_replica(node, shard, batch, plan):
                 plan.failure = combine_failures(failure, plan.failure)
             else:
                 plan.shards += (shard,)
@@ -95,7 +99,7 @@ def _create_plan(node: NodeSnapshot, request: ShardRequest, confirmed_shards: tu
     return plan
 
 
-def _check_replica(node: NodeSnapshot, shard: int, batch: QueryBatch) -> Failure | None:
+def _check_replica(node: NodeSnapshot, shard: int, batch: QueryBatch, plan: SearchPlan) -> Failure | None:
     replica = node.replicas[shard]
     record, index = replica.record, node.indexes.get(batch.sha256)
     if batch.is_version_probe:
@@ -112,7 +116,8 @@ def _check_replica(node: NodeSnapshot, shard: int, batch: QueryBatch) -> Failure
         return "version_not_ready"
     if not replica.verify_history():
         return "incomplete"
-    return "incomplete" if _needs_terms(batch) and not replica.term_view.is_searchable else None
+    needs_terms = plan.share_filter or _needs_terms(batch)
+    return "incomplete" if needs_terms and not replica.term_view.is_searchable else None
 
 
 def _needs_terms(batch: QueryBatch) -> bool:
@@ -135,7 +140,12 @@ def _create_scan(node: NodeSnapshot, batch: QueryBatch, plan: SearchPlan) -> Sha
         exact,
         selection,
         snapshots,
-        {shard: replica.term_view for shard, replica in replicas.items() if _needs_terms(batch)},
+        {
+            shard: replica.term_view
+            for shard, replica in replicas.items()
+            if plan.share_filter or _needs_terms(batch)
+        },
         {shard: replica.open_reader() for shard, replica in replicas.items() if needs_readers},
         plan.released_fields,
+        plan.share_filter,
     )

@@ -1,7 +1,6 @@
 """A node's search methods: what each caller may ask, and what it gets."""
 
 import asyncio
-import time
 from collections.abc import Callable
 from functools import partial
 
@@ -16,6 +15,7 @@ from tenbridge.executor import Job
 from tenbridge.fanout.routing import MIN_SHARD_HEDGE_DELAY_S, create_hedge_policy
 from tenbridge.index.hits import clear_hit_rows
 from tenbridge.loop_lag import LoopLagMeter
+from tenbridge.node.search.auditing import AuditedSearch, record_foreign_batch
 from tenbridge.node.search.backups import BackupRequests
 from tenbridge.node.search.documents import read_live_rows
 from tenbridge.node.search.local import LocalSearcher
@@ -25,8 +25,6 @@ from tenbridge.node.search.router import DEADLINE_FRACTION, ShardRoutes
 from tenbridge.node.state.policy import PolicyService
 from tenbridge.node.state.rollout import SiteControl
 from tenbridge.node.state.shards import LocalShards
-from tenbridge.protocol.audit import ServedBatch, split_origins
-from tenbridge.protocol.method import Identity
 from tenbridge.protocol.search import (
     GET_SEARCH_COUNTERS,
     PING_SEARCH,
@@ -37,6 +35,7 @@ from tenbridge.protocol.search import (
     SEARCH_SITE_BULK,
     CostClass,
     PingReply,
+    QueryBatch,
     SearchCounters,
     ShardReply,
     ShardRequest,
@@ -52,8 +51,6 @@ from tenbridge.transport.server import translate_error
 MAX_REQUESTS_PER_TURN = 128
 # The end of a turn is observed only from this count on, because that costs a further turn.
 _WATCHED_REQUEST_COUNT = 16
-# The part of a call's remaining time for which its reply may wait for the audit record.
-RECORD_WAIT_FRACTION = 0.1
 
 
 class SearchService:
@@ -136,23 +133,44 @@ class SearchService:
     def _search_site(self, call: IncomingCall, request: SiteRequest, routes: ShardRoutes) -> None:
         # Text never leaves the site (P9). The certificate decides this, not the request.
         # A refused member's version probes are still answered, because its P5 depends on them.
-        is_foreign = bool(request.batch.limits) and call.caller.site != self._site_name
-        batch, send_reply = request.batch, partial(self._send_reply, call, request, 0)
-        if is_foreign:
-            admitted_count = self._admit_foreign_batch(call.caller, request)
-            refused_count = len(batch.limits) - admitted_count
-            # The record is written while the shards are searched.
-            mark = self._audit.request_flush()
-            send_reply = partial(self._send_recorded_reply, call, request, refused_count, mark)
-            if not admitted_count:
-                self._send_refusal(call, request, send_reply)
-                return
-            if refused_count:
-                batch = batch.slice_queries(0, admitted_count)
-        elif batch.options.checks_readiness and self._is_refusing(call.caller.site):
-            self._send_refusal(call, request, send_reply)
+        batch = request.batch
+        if batch.limits and call.caller.site != self._site_name:
+            self._search_for_member(call, request, routes)
             return
-        policy_revision = self._shards.policy.revision if is_foreign else None
+        send_reply = partial(self._send_reply, call, request, 0)
+        if batch.options.checks_readiness and self._is_refusing(call.caller.site):
+            call.on_cancel = self._send_refusal(call, request, send_reply)
+        else:
+            call.on_cancel = self._start_search(call, request, routes, batch, None, send_reply)
+
+    def _search_for_member(self, call: IncomingCall, request: SiteRequest, routes: ShardRoutes) -> None:
+        # A batch that cannot be recorded uses none of the quota.
+        self._audit.admit_request()
+        batch, admitted_count = request.batch, self._site_policy.admit_queries(call.caller.site, request)
+        refused_count = len(batch.limits) - admitted_count
+        send_reply = partial(self._send_reply, call, request, refused_count)
+        search = AuditedSearch(self._audit, call, request, admitted_count, send_reply)
+        try:
+            if admitted_count:
+                batch = batch.slice_queries(0, admitted_count) if refused_count else batch
+                revision = self._shards.policy.revision
+                stop = self._start_search(call, request, routes, batch, revision, search.send_reply)
+            else:
+                stop = self._send_refusal(call, request, search.send_reply)
+        except Exception:
+            search.cancel()
+            raise
+        call.on_cancel = stop and partial(search.cancel, stop)
+
+    def _start_search(
+        self,
+        call: IncomingCall,
+        request: SiteRequest,
+        routes: ShardRoutes,
+        batch: QueryBatch,
+        policy_revision: int | None,
+        send_reply: Callable[[ShardReply], None],
+    ) -> Callable[[], object] | None:
         is_backup, cancel_backup = False, None
         if request.tie is not None and not (is_backup := request.tie.is_backup):
             # The backup would only repeat a scan that is slow because of its queries.
@@ -160,45 +178,22 @@ class SearchService:
         shard_request = ShardRequest(batch, (), call.caller.site, policy_revision, is_backup)
         now = read_clock()
         deadline = now + DEADLINE_FRACTION * (call.deadline - now)
-        call.on_cancel = routes.start_search(shard_request, deadline, send_reply, now, cancel_backup)
+        return routes.start_search(shard_request, deadline, send_reply, now, cancel_backup)
 
     def _send_refusal(
         self, call: IncomingCall, request: SiteRequest, send_reply: Callable[[ShardReply], None]
-    ) -> None:
+    ) -> Callable[[], object] | None:
         now = read_clock()
-        call.on_cancel = self._site_policy.confirm_refusal(
+        return self._site_policy.confirm_refusal(
             call.caller.site,
-            request.min_policy_revision,
+            request,
             now + DEADLINE_FRACTION * (call.deadline - now),
             lambda failure: send_reply(ShardReply(failure=failure)),
         )
 
-    def _admit_foreign_batch(self, caller: Identity, request: SiteRequest) -> int:
-        """Return how many of the batch's first queries are served."""
-        # A batch that cannot be recorded uses none of the quota.
-        self._audit.admit_request()
-        admitted_count = self._site_policy.admit_queries(
-            caller.site, len(request.batch.limits), request.min_policy_revision
-        )
-        self._record_foreign_batch(caller, request, admitted_count)
-        return admitted_count
-
     def _record_dropped_request(self, call: IncomingCall, request: SiteRequest) -> None:
         if request.batch.limits and call.caller.site != self._site_name:
-            self._record_foreign_batch(call.caller, request, admitted_count=0)
-
-    def _record_foreign_batch(self, caller: Identity, request: SiteRequest, admitted_count: int) -> None:
-        query_count = len(request.batch.limits)
-        if admitted_count in (0, query_count):
-            is_admitted = admitted_count > 0
-            self._audit.add_record(
-                ServedBatch(time.time(), caller.site, caller.name, is_admitted, query_count, request.origins)
-            )
-            return
-        create_record = partial(ServedBatch, time.time(), caller.site, caller.name)
-        admitted_origins, refused_origins = split_origins(request.origins, admitted_count)
-        self._audit.add_record(create_record(True, admitted_count, admitted_origins))
-        self._audit.add_record(create_record(False, query_count - admitted_count, refused_origins))
+            record_foreign_batch(self._audit, call, request, admitted_count=0)
 
     def _search_shards(self, call: IncomingCall, request: ShardRequest) -> None:
         self._count_request()
@@ -227,13 +222,6 @@ class SearchService:
     def _is_refusing(self, site: str) -> bool:
         policy = self._shards.policy
         return policy.closed_reason is not None if site == self._site_name else not policy.is_serving(site)
-
-    def _send_recorded_reply(
-        self, call: IncomingCall, request: SiteRequest, refused_count: int, mark: int, result: ShardReply
-    ) -> None:
-        """Reply once the request's audit record is durable, unless the disk is too slow."""
-        send_reply = partial(call.run_handler, self._send_reply, call, request, refused_count, result)
-        self._audit.call_after_flush(mark, RECORD_WAIT_FRACTION * (call.deadline - read_clock()), send_reply)
 
     def _send_reply(
         self, call: IncomingCall, request: SiteRequest, refused_count: int, result: ShardReply

@@ -9,6 +9,7 @@ import asyncio
 import time
 from collections.abc import Callable
 from functools import partial
+from itertools import takewhile
 from pathlib import Path
 
 import msgspec
@@ -25,6 +26,7 @@ from tenbridge.protocol.administration import (
     AdminRequest,
     PolicyUpdate,
 )
+from tenbridge.protocol.audit import decode_origins
 from tenbridge.protocol.data_loss import READ_FLUSHED_REVISION
 from tenbridge.protocol.method import Empty, Identity
 from tenbridge.protocol.policy import (
@@ -37,9 +39,10 @@ from tenbridge.protocol.policy import (
     QuotaUsage,
     SitePolicy,
     TokensReply,
+    is_stated_purpose,
 )
 from tenbridge.protocol.restore import LIST_RESTORING_SHARDS
-from tenbridge.protocol.search import Failure
+from tenbridge.protocol.search import Failure, SiteRequest
 from tenbridge.security.quotas import QuotaLedger
 from tenbridge.service import FALLBACK_INTERVAL_S, TaskSet
 from tenbridge.storage.access_state import AccessState
@@ -50,8 +53,19 @@ SPREAD_INTERVAL_S = 0.5
 FLUSH_POLL_INTERVAL_S = 0.05
 
 
-def _is_blocking(policy: SitePolicy, site: str, min_revision: int) -> bool:
-    return not policy.is_serving(site) or policy.revision < min_revision
+def _count_permitted_queries(policy: SitePolicy, site: str, request: SiteRequest) -> int:
+    """Return how many of the batch's first queries the policy permits, apart from the quota."""
+    if not policy.is_serving(site) or policy.revision < request.min_policy_revision:
+        return 0
+    # A readiness probe has no query.
+    if not (query_count := len(request.batch.limits)) or not policy.require_purpose:
+        return query_count or 1
+    purposes = (origin.purpose for origin in decode_origins(request.origins, query_count))
+    return len(list(takewhile(is_stated_purpose, purposes)))
+
+
+def _is_blocking(policy: SitePolicy, site: str, request: SiteRequest) -> bool:
+    return not _count_permitted_queries(policy, site, request)
 
 
 class PolicyService:
@@ -82,18 +96,16 @@ class PolicyService:
             self._notify_peers, self._get_interval, "spread policy", shards.create_change_event()
         )
 
-    def admit_queries(self, site: str, query_count: int, min_revision: int = 0) -> int:
+    def admit_queries(self, site: str, request: SiteRequest) -> int:
         """Return how many queries of the other member `site` are served, and charge its quota."""
         policy = self._shards.policy
-        if _is_blocking(policy, site, min_revision):
-            return 0
-        quota = policy.get_quota(site)
-        if quota is None:
+        query_count, quota = _count_permitted_queries(policy, site, request), policy.get_quota(site)
+        if quota is None or not query_count:
             return query_count
         return self._quotas.admit_queries(site, query_count, quota, read_clock())
 
     def confirm_refusal(
-        self, site: str, min_revision: int, deadline: float, report: Callable[[Failure], None]
+        self, site: str, request: SiteRequest, deadline: float, report: Callable[[Failure], None]
     ) -> Callable[[], object] | None:
         """Report why `site` was not served, and return a function that cancels a later report.
 
@@ -104,18 +116,18 @@ class PolicyService:
         if self._is_replaying():
             report("incomplete")
         elif (
-            (policy.closed_reason and policy.revision >= min_revision)
-            or not _is_blocking(policy, site, min_revision)
+            (policy.closed_reason and policy.revision >= request.min_policy_revision)
+            or not _is_blocking(policy, site, request)
             or (replica is not None and replica.log.has_lease(read_clock()))
         ):
             report("refused")
         else:
-            confirmation = self._confirm_block(site, min_revision, deadline, report)
+            confirmation = self._confirm_block(site, request, deadline, report)
             return self._tasks.spawn(confirmation, "confirm a block").cancel
         return None
 
     async def _confirm_block(
-        self, site: str, min_revision: int, deadline: float, report: Callable[[Failure], None]
+        self, site: str, request: SiteRequest, deadline: float, report: Callable[[Failure], None]
     ) -> None:
         try:
             policy = await self._site.call_any(READ_POLICY, Empty(), deadline - read_clock(), 0)
@@ -123,7 +135,7 @@ class PolicyService:
             report("incomplete")
         else:
             self._shards.learn_policy(policy)
-            report("refused" if _is_blocking(policy, site, min_revision) else "incomplete")
+            report("refused" if _is_blocking(policy, site, request) else "incomplete")
 
     def _is_replaying(self) -> bool:
         """A replica that replays its log passes through every earlier policy."""

@@ -37,6 +37,7 @@ from tenbridge.storage.document_store import DocumentReader, read_applied_index
 from tenbridge.storage.rows import RowSnapshot
 from tenbridge.storage.shard_state import KeyedCommand, ShardState
 from tenbridge.terms.shard_terms import ShardTerms
+from tenbridge.terms.sharing import match_metadata
 from tenbridge.transport.network import IncomingCall, Network
 
 logger = logging.getLogger(__name__)
@@ -207,7 +208,9 @@ def _open_state(data_directory: Path, shard: int, *, is_replicated: bool) -> Sha
     if not is_replicated and any(path.glob("*.sst")):
         # Opening for writing deletes the table files that a damaged MANIFEST omits, and no peer has them.
         verify_only_replica(get_group_directory(data_directory / "log", shard), read_applied_index(path))
-    return ShardState(directory, is_replicated=is_replicated, holds_policy=shard == 0)
+    return ShardState(
+        directory, is_replicated=is_replicated, holds_policy=shard == 0, match_metadata=match_metadata
+    )
 
 
 class LocalShards:
