@@ -1,4 +1,4 @@
-"""One real gateway against stub sites up to 30 ms away: its latency, its CPU time per query, and overload.
+"""Real gateways against stub sites up to 30 ms away: their latency, their CPU time per query, and overload.
 
 Processes are pinned to separate cores, if there are enough. The gateway and the stubs use the `tenbridge` of
 the running interpreter, so another build is measured with its interpreter and this repository on PYTHONPATH.
@@ -22,7 +22,7 @@ import tempfile
 import time
 import urllib.request
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
 from functools import cache, partial
@@ -34,8 +34,10 @@ import uvloop
 
 from benchmarks import stub_sites
 from benchmarks.corpus import QueryGenerator, get_corpus
+from benchmarks.faults import pause_at_random
 from benchmarks.http_client import ConnectionPool, Request, format_request
 from benchmarks.latency import compute_percentiles
+from benchmarks.stub_delays import SiteModel
 from tenbridge.cluster.processes import _HEAP_ENVIRONMENT
 from tenbridge.cluster.services import PROCESS_ENVIRONMENT
 from tenbridge.cluster.state import SiteAccess
@@ -96,14 +98,42 @@ def create_searches(arguments: argparse.Namespace, token: str, model_file: Path)
     return searches
 
 
+def create_sender(pools: list[ConnectionPool], counts: Counter[str]) -> Callable[[Request], None]:
+    if len(pools) == 1:
+        return pools[0].send_request
+    # Imported here, because the SDK of commit c6df0b5 lacks its classes.
+    from benchmarks.hedged_client import Attempt, HedgedClient
+
+    client = HedgedClient(pools)
+
+    def finish_attempt(request: Request, attempt: Attempt) -> None:
+        counts["hedges"] += attempt.is_hedge
+        if attempt.is_result:
+            request.callback(attempt.status, attempt.body)
+
+    return lambda each: client.send_search(
+        lambda _: each.message, each.deadline, partial(finish_attempt, each)
+    )
+
+
 async def send_searches(
-    arguments: argparse.Namespace, url: str, ca_file: Path, searches: list[Search], rate: float, barrier
-) -> list[tuple[str, float]]:
+    arguments: argparse.Namespace,
+    urls: list[str],
+    ca_file: Path,
+    searches: list[Search],
+    rate: float,
+    barrier,
+    client_index: int,
+) -> tuple[list[tuple[str, float]], Counter[str]]:
     """Send Poisson arrivals after `barrier`. Return each response's kind and latency after the warm-up."""
-    pool = ConnectionPool(url, ssl.create_default_context(cafile=ca_file), arguments.max_connections)
-    await pool.open_connections(arguments.connections)
-    generator, responses = random.Random(f"{arguments.seed}/{os.sched_getaffinity(0)}"), []
-    timeout_s, sent_count = arguments.timeout_ms / 1000 + LATE_RESPONSE_TIMEOUT_S, 0
+    context, counts = ssl.create_default_context(cafile=ca_file), Counter()
+    pools = [ConnectionPool(url, context, arguments.max_connections) for url in urls]
+    await asyncio.gather(*(pool.open_connections(arguments.connections) for pool in pools))
+    generator, responses = random.Random(f"{arguments.seed}/{client_index}"), []
+    timeout_s, send_request = (
+        arguments.timeout_ms / 1000 + LATE_RESPONSE_TIMEOUT_S,
+        create_sender(pools, counts),
+    )
 
     def record_response(search: Search, due_time: float, status: int, body: bytes) -> None:
         responses.append((search, due_time, time.monotonic() - due_time, status, body))
@@ -114,23 +144,26 @@ async def send_searches(
     while (due_time := due_time + generator.expovariate(rate)) < start + WARM_UP_S + arguments.duration:
         while time.monotonic() < due_time:
             await asyncio.sleep(0)
-        search, sent_count = generator.choice(searches), sent_count + 1
-        pool.send_request(
+        search = generator.choice(searches)
+        counts["searches"] += 1
+        send_request(
             Request(search.message, due_time + timeout_s, partial(record_response, search, due_time))
         )
-    while len(responses) < sent_count:
+    while len(responses) < counts["searches"]:
         await asyncio.sleep(0.05)
-        pool.expire_requests()
-    pool.close()
+        for pool in pools:
+            pool.expire_requests()
+    for pool in pools:
+        pool.close()
     return [
         (classify_response(search, arguments.sites, status, body), latency_s)
         for search, due_time, latency_s, status, body in responses
         if due_time >= start + WARM_UP_S
-    ]
+    ], counts
 
 
-def run_client(core: int, *arguments) -> list[tuple[str, float]]:
-    os.sched_setaffinity(0, [core])
+def run_client(cores: set[int], *arguments) -> tuple[list[tuple[str, float]], Counter[str]]:
+    os.sched_setaffinity(0, cores)
     return uvloop.run(send_searches(*arguments))
 
 
@@ -145,44 +178,61 @@ def read_cpu_time(pid: int) -> float:
 
 
 def read_counters(site: SiteAccess, ca_file: Path) -> Counter[str]:
-    request = urllib.request.Request(
-        f"{site.gateway_urls[0]}/metrics", headers={"Authorization": f"Bearer {site.tokens['admin']}"}
-    )
-    with urllib.request.urlopen(request, context=ssl.create_default_context(cafile=ca_file)) as response:
-        pairs = re.findall(r"^tenbridge_(\w+) (\S+)$", response.read().decode(), re.MULTILINE)
-    return Counter({name: float(value) for name, value in pairs})
+    """Return the sums over the gateways."""
+    context, counters = ssl.create_default_context(cafile=ca_file), Counter()
+    for url in site.gateway_urls:
+        with urllib.request.urlopen(f"{url}/metrics", context=context) as response:
+            pairs = re.findall(r"^tenbridge_(\w+) (\S+)$", response.read().decode(), re.MULTILINE)
+        counters.update({name: float(value) for name, value in pairs})
+    return counters
 
 
 @contextmanager
-def run_servers(arguments: argparse.Namespace, directory: Path, cores: Iterator[int]) -> Iterator[int]:
-    """Yield the gateway's pid."""
-    context = multiprocessing.get_context("fork")
-    barrier = context.Barrier(arguments.stub_processes + 1)
-    config_file = stub_sites.get_config_file(directory, stub_sites.GATEWAY)
+def run_gateway(config_file: Path, process_count: int, cores: set[int]) -> Iterator[int]:
     config_file.write_text(
-        f"min_processes = {arguments.gateway_processes}\nmax_processes = {arguments.gateway_processes}\n"
+        f"min_processes = {process_count}\nmax_processes = {process_count}\n"
         + re.sub(r"m(in|ax)_processes = .*\n", "", config_file.read_text())
     )
-    with ExitStack() as stack:
-        gateway_cores = list(itertools.islice(cores, arguments.gateway_cores))
-        for part in range(arguments.stub_processes):
-            indexes = range(part, arguments.sites, arguments.stub_processes)
-            stub = context.Process(target=stub_sites.serve_sites, args=(directory, indexes, barrier))
-            stub.start()
-            stack.callback(stub.kill)
-            os.sched_setaffinity(stub.pid, [next(cores)])
-        barrier.wait(STARTUP_TIMEOUT_S)
-        log = stack.enter_context((directory / "gateway.log").open("w"))
-        gateway = subprocess.Popen(
+    with (
+        config_file.with_name("gateway.log").open("w") as log,
+        subprocess.Popen(
             [sys.executable, "-m", "tenbridge.gateway", config_file],
             env=PROCESS_ENVIRONMENT | _HEAP_ENVIRONMENT | dict(os.environ),
             stdout=log,
             stderr=log,
-            preexec_fn=partial(os.sched_setaffinity, 0, gateway_cores),
-        )
-        stack.callback(gateway.wait)
-        stack.callback(gateway.kill)
-        yield gateway.pid
+            preexec_fn=partial(os.sched_setaffinity, 0, cores),
+        ) as gateway,
+    ):
+        try:
+            yield gateway.pid
+        finally:
+            gateway.kill()
+
+
+@contextmanager
+def run_servers(
+    arguments: argparse.Namespace, directory: Path, cores: Iterator[set[int]]
+) -> Iterator[list[int]]:
+    """Yield the gateways' pids."""
+    context = multiprocessing.get_context("fork")
+    barrier = context.Barrier(arguments.stub_processes + 1)
+    model = SiteModel(arguments.stall_fraction, arguments.site_audit_ms / 1000)
+    with ExitStack() as stack:
+        for part in range(arguments.stub_processes):
+            indexes = range(part, arguments.sites, arguments.stub_processes)
+            stub = context.Process(target=stub_sites.serve_sites, args=(directory, indexes, model, barrier))
+            stub.start()
+            stack.callback(stub.kill)
+            os.sched_setaffinity(stub.pid, next(cores))
+        barrier.wait(STARTUP_TIMEOUT_S)
+        pids = []
+        for name in stub_sites.list_gateways(arguments.gateways):
+            gateway_cores = set().union(*itertools.islice(cores, arguments.gateway_cores))
+            config_file = stub_sites.get_config_file(directory, name)
+            pids.append(
+                stack.enter_context(run_gateway(config_file, arguments.gateway_processes, gateway_cores))
+            )
+        yield pids
 
 
 def wait_for_gateway(site: SiteAccess, ca_file: Path, process_count: int) -> None:
@@ -202,43 +252,52 @@ def format_results(responses: list[tuple[str, float]], duration_s: float, timeou
     parts = []
     for kind, count in Counter(kind for kind, _ in responses).most_common():
         latency = compute_percentiles([latency_s for each, latency_s in responses if each == kind])
-        parts.append(f"{kind}={count / duration_s:.0f}/s p50={latency.p50_ms} p99={latency.p99_ms}")
+        percentiles = f"p50={latency.p50_ms} p99={latency.p99_ms} p999={latency.p999_ms}"
+        parts.append(f"{kind}={count / duration_s:.0f}/s {percentiles}")
     return "; ".join([*parts, f"late={sum(latency_s > timeout_s for _, latency_s in responses)}"])
 
 
 def measure_gateway(arguments: argparse.Namespace, directory: Path) -> None:
-    site, model_file = stub_sites.provision_sites(directory, arguments.sites)
-    ca_file, cores = directory / "ca.pem", itertools.cycle(sorted(os.sched_getaffinity(0)))
-    with run_servers(arguments, directory, cores) as pid, ProcessPoolExecutor(arguments.clients) as executor:
+    site, model_file = stub_sites.provision_sites(directory, arguments.sites, arguments.gateways)
+    ca_file, all_cores = directory / "ca.pem", os.sched_getaffinity(0)
+    cores = itertools.cycle([all_cores] if arguments.no_pinning else [{core} for core in sorted(all_cores)])
+    with run_servers(arguments, directory, cores) as pids, ProcessPoolExecutor(arguments.clients) as executor:
         client_cores = list(itertools.islice(cores, arguments.clients))
-        os.sched_setaffinity(0, client_cores)
+        os.sched_setaffinity(0, set().union(*client_cores))
         barrier = multiprocessing.Manager().Barrier(arguments.clients + 1)
         searches = create_searches(arguments, site.tokens["analyst"], model_file)
-        wait_for_gateway(site, ca_file, arguments.gateway_processes)
+        wait_for_gateway(site, ca_file, arguments.gateways * arguments.gateway_processes)
         for rate in arguments.rates:
             counters = read_counters(site, ca_file)
             parameters = (
                 arguments,
-                site.gateway_urls[0],
+                site.gateway_urls,
                 ca_file,
                 searches,
                 rate / arguments.clients,
                 barrier,
             )
-            futures = [executor.submit(run_client, core, *parameters) for core in client_cores]
+            futures = [
+                executor.submit(run_client, each, *parameters, index)
+                for index, each in enumerate(client_cores)
+            ]
             barrier.wait(STARTUP_TIMEOUT_S)
             time.sleep(WARM_UP_S)
-            start_cpu_s = read_cpu_time(pid)
-            time.sleep(arguments.duration)
-            cpu_s = read_cpu_time(pid) - start_cpu_s
-            responses = [response for future in futures for response in future.result()]
+            start_cpu_s = sum(map(read_cpu_time, pids))
+            with pause_at_random(pids if arguments.gateway_pauses else [], arguments.gateway_pauses):
+                time.sleep(arguments.duration)
+            cpu_s = sum(map(read_cpu_time, pids)) - start_cpu_s
+            responses = [response for future in futures for response in future.result()[0]]
+            counts = sum((future.result()[1] for future in futures), Counter())
             counters = read_counters(site, ca_file) - counters
             batch_count = counters["search_batches_total"] or math.nan
             print(
                 f"rate={rate:g} cpu_ms={1000 * cpu_s / len(responses):.2f}",
                 f"cores={cpu_s / arguments.duration:.2f}",
                 f"batch_size={counters['search_latency_seconds_count'] / batch_count:.1f}",
-                f"hedges={counters['site_hedges_total'] / batch_count:.2f};",
+                f"hedges={counters['site_hedges_total'] / batch_count:.2f}",
+                f"backups={counters['site_backups_total'] / batch_count:.1f}",
+                f"client_hedges={counts['hedges'] / counts['searches']:.1%};",
                 format_results(responses, arguments.duration, arguments.timeout_ms / 1000),
                 flush=True,
             )
@@ -252,8 +311,13 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=7)
     parser.add_argument("--k", type=int, help="default: 10, and 100 for a tenth of the queries")
     parser.add_argument("--timeout-ms", type=int, default=1_000)
+    parser.add_argument("--stall-fraction", type=float, default=0, help="of both stall models at the sites")
+    parser.add_argument("--site-audit-ms", type=float, default=0, help="the longest wait for a site's record")
+    parser.add_argument("--gateways", type=int, default=1, help="clients hedge across two or more")
+    parser.add_argument("--gateway-pauses", type=float, default=0, help="share of the time, 200 ms each")
     parser.add_argument("--gateway-processes", type=int, default=1)
     parser.add_argument("--gateway-cores", type=int, default=1)
+    parser.add_argument("--no-pinning", action="store_true", help="for a machine with other load")
     parser.add_argument("--stub-processes", type=int, default=2)
     parser.add_argument("--clients", type=int, default=1, help="load processes")
     parser.add_argument("--connections", type=int, default=128, help="per client, opened before the load")

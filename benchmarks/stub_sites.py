@@ -8,7 +8,8 @@ import random
 import struct
 import time
 import zlib
-from functools import cache
+from collections.abc import Callable
+from functools import cache, partial
 from multiprocessing.synchronize import Barrier
 from pathlib import Path
 
@@ -16,6 +17,7 @@ import msgspec
 import uvloop
 from cryptography.hazmat.primitives.serialization import load_pem_private_key
 
+from benchmarks.stub_delays import NODE_COUNT, SiteDelays, SiteModel
 from tenbridge.cluster.layout import Topology, create_layout
 from tenbridge.cluster.ports import PortReservation
 from tenbridge.cluster.state import SiteAccess
@@ -33,10 +35,8 @@ from tenbridge.storage.record_file import RECORD_FILE
 from tenbridge.transport import frames
 from tenbridge.transport.frames import ERROR, HEADER, REPLY, REQUEST, FrameParser, encode_error
 
-GATEWAY = "site-00-gateway-0"
 # By zone, in a ring of seven.
 ROUND_TRIPS_S = (0.005, 0.005, 0.018, 0.030, 0.030, 0.018, 0.005)
-MEAN_SERVICE_TIME_S = 0.0015
 # A query's vector selects one of this many rankings at each site.
 RANKING_COUNT = 8
 
@@ -58,14 +58,18 @@ def get_config_file(directory: Path, process_name: str) -> Path:
     return directory / "organisations" / site / "kits" / process_name / "config.toml"
 
 
-def provision_sites(directory: Path, site_count: int) -> tuple[SiteAccess, Path]:
-    """Give the first site's gateway a record and its model. Return that site, and the model's file."""
+def list_gateways(gateway_count: int) -> list[str]:
+    return [f"site-00-gateway-{index}" for index in range(gateway_count)]
+
+
+def provision_sites(directory: Path, site_count: int, gateway_count: int) -> tuple[SiteAccess, Path]:
+    """Give the first site's gateways a record and its model. Return that site, and the model's file."""
+    topology = Topology(sites=site_count, gateways_per_site=(gateway_count, 1))
     with PortReservation() as reservation:
-        state = create_layout(directory, Topology(sites=site_count), reservation).provision_cluster(
-            Settings()
-        )
-    store = ModelStore(directory / "data" / GATEWAY / "models")
-    sha256 = store.add(create_initial_model(Settings()))
+        state = create_layout(directory, topology, reservation).provision_cluster(Settings())
+    for gateway in list_gateways(gateway_count):
+        store = ModelStore(directory / "data" / gateway / "models")
+        sha256 = store.add(create_initial_model(Settings()))
     record = RolloutRecord(
         sequence=1,
         active=ModelReference(1, sha256, load_encoder(store.get_path(sha256)).dimension),
@@ -77,7 +81,8 @@ def provision_sites(directory: Path, site_count: int) -> tuple[SiteAccess, Path]
     )
     key_file = directory / "organisations/consortium/private/signing-key.pem"
     signed = sign_message(load_pem_private_key(key_file.read_bytes(), None), record)
-    (directory / "data" / GATEWAY / RECORD_FILE).write_bytes(_encode(signed))
+    for gateway in list_gateways(gateway_count):
+        (directory / "data" / gateway / RECORD_FILE).write_bytes(_encode(signed))
     return state.sites[0], store.get_path(sha256)
 
 
@@ -127,10 +132,10 @@ class ReplyQueue:
         self._heap: list[tuple[float, int, StubConnection, bytes]] = []
         self._sequence = itertools.count()
 
-    def add_frame(self, connection: "StubConnection", frame: bytes, delay_s: float) -> None:
+    def add_frame(self, connection: "StubConnection", frame: bytes, due_time: float) -> None:
         if not self._heap:
             asyncio.get_running_loop().call_soon(self._send_due_frames)
-        heapq.heappush(self._heap, (time.monotonic() + delay_s, next(self._sequence), connection, frame))
+        heapq.heappush(self._heap, (due_time, next(self._sequence), connection, frame))
 
     def _send_due_frames(self) -> None:
         while self._heap and self._heap[0][0] <= time.monotonic():
@@ -140,11 +145,25 @@ class ReplyQueue:
             asyncio.get_running_loop().call_soon(self._send_due_frames)
 
 
-class StubConnection(asyncio.Protocol):
-    """A backup is never answered, as if its partner had cancelled it."""
+class StubSite:
+    def __init__(self, name: str, round_trip_s: float, model: SiteModel, replies: ReplyQueue) -> None:
+        self.name, self.round_trip_s, self.replies = name, round_trip_s, replies
+        self.delays = SiteDelays(model)
+        # By tie id, the first to arrive of a partner's reply time and its backup's callback.
+        self._tie_halves: dict[int, float | Callable[[float], None]] = {}
 
-    def __init__(self, context, site: str, round_trip_s: float, replies: ReplyQueue) -> None:
-        self._context, self._site, self._round_trip_s, self._replies = context, site, round_trip_s, replies
+    def join_tie(self, tie_id: int, half: float | Callable[[float], None]) -> None:
+        if (other := self._tie_halves.pop(tie_id, None)) is None:
+            self._tie_halves[tie_id] = half
+        elif callable(half):
+            half(other)
+        else:
+            other(half)
+
+
+class StubConnection(asyncio.Protocol):
+    def __init__(self, context, site: StubSite, node: int) -> None:
+        self._context, self._site, self._node = context, site, node
         self._parser = FrameParser(self._handle_frame)
         self._is_open = False
 
@@ -165,40 +184,54 @@ class StubConnection(asyncio.Protocol):
     def _handle_frame(self, kind: int, code: int, call_id: int, _: float, clock: float, body: bytes) -> None:
         if kind != REQUEST:
             return
-        reply_kind, service_time_s = REPLY, 0.0
+        site, now = self._site, time.monotonic()
+
+        def send_reply(reply: bytes, reply_time: float, reply_kind: int = REPLY) -> None:
+            header = HEADER.pack(len(reply), reply_kind, 0, call_id, 0, clock + reply_time - now)
+            site.replies.add_frame(self, header + reply, reply_time + site.round_trip_s)
+
+        def run_backup(partner_reply_time: float) -> None:
+            if reply_time := site.delays.compute_backup_reply_time(self._node, now, partner_reply_time):
+                send_reply(_encode(_create_reply(site.name, request.batch)), reply_time)
+
+        resume_time = site.delays.compute_resume_time(self._node, now)
         if code == search.SEARCH_SITE.code:
             request = search.SEARCH_SITE.decode_request(body)
             if request.tie is not None and request.tie.is_backup:
+                site.join_tie(request.tie.id, run_backup)
                 return
-            reply = _encode(_create_reply(self._site, request.batch))
-            service_time_s = random.expovariate(1 / MEAN_SERVICE_TIME_S)
+            reply_time = site.delays.compute_reply_time(self._node, now)
+            send_reply(_encode(_create_reply(site.name, request.batch)), reply_time)
+            if request.tie is not None:
+                site.join_tie(request.tie.id, reply_time)
         elif code == search.READ_ROWS.code:
-            reply = _encode([_DOCUMENT] * len(search.READ_ROWS.decode_request(body)))
-        elif (reply := _CONSTANT_REPLIES.get(code)) is None:
-            reply_kind, reply = ERROR, encode_error(UnavailableError(f"a stub lacks method_code={code}"))
-        header = HEADER.pack(len(reply), reply_kind, 0, call_id, 0, clock + service_time_s)
-        self._replies.add_frame(self, header + reply, self._round_trip_s + service_time_s)
+            send_reply(_encode([_DOCUMENT] * len(search.READ_ROWS.decode_request(body))), resume_time)
+        elif code in _CONSTANT_REPLIES:
+            send_reply(_CONSTANT_REPLIES[code], resume_time)
+        else:
+            send_reply(encode_error(UnavailableError(f"a stub lacks method_code={code}")), resume_time, ERROR)
 
 
-async def _serve_sites(directory: Path, site_indexes: range, barrier: Barrier) -> None:
+async def _serve_sites(directory: Path, site_indexes: range, model: SiteModel, barrier: Barrier) -> None:
     consortium_file = load_config(get_config_file(directory, "site-00-node-0"), NodeConfig).consortium_file
     trust_store, replies = TrustStore(load_config(consortium_file, Consortium)), ReplyQueue()
-    for index, node in itertools.product(site_indexes, range(3)):
-        config = load_config(get_config_file(directory, f"site-{index:02}-node-{node}"), NodeConfig)
-        context = trust_store.create_context(config, server_side=True)
-        # Commit c6df0b5 has a single protocol name.
-        context.set_alpn_protocols(list(getattr(frames, "WIRE_VERSIONS", None) or [frames.WIRE_PROTOCOL]))
+    for index in site_indexes:
         round_trip_s = ROUND_TRIPS_S[index % len(ROUND_TRIPS_S)] if index else 0.0
-        arguments = (context, config.site, round_trip_s, replies)
-        await asyncio.get_running_loop().create_server(
-            lambda arguments=arguments: StubConnection(*arguments), *split_address(config.listen_address)
-        )
+        site = StubSite(f"site-{index:02}", round_trip_s, model, replies)
+        for node in range(NODE_COUNT):
+            config = load_config(get_config_file(directory, f"{site.name}-node-{node}"), NodeConfig)
+            context = trust_store.create_context(config, server_side=True)
+            # Commit c6df0b5 has a single protocol name.
+            context.set_alpn_protocols(list(getattr(frames, "WIRE_VERSIONS", None) or [frames.WIRE_PROTOCOL]))
+            await asyncio.get_running_loop().create_server(
+                partial(StubConnection, context, site, node), *split_address(config.listen_address)
+            )
     gc.disable()
     barrier.wait()
     await asyncio.Future()
 
 
-def serve_sites(directory: Path, site_indexes: range, barrier: Barrier) -> None:
+def serve_sites(directory: Path, site_indexes: range, model: SiteModel, barrier: Barrier) -> None:
     """Pass `barrier` once the nodes listen, and never return."""
     random.seed(site_indexes.start)
-    uvloop.run(_serve_sites(directory, site_indexes, barrier))
+    uvloop.run(_serve_sites(directory, site_indexes, model, barrier))
