@@ -113,7 +113,7 @@ async def start_server(directory, audit=None, extra_routes=()):
     files, clients = write_certificates(directory), []
     server = await start_https_server(application, "127.0.0.1:0", files.certificate_file, files.key_file)
     port = server.addresses[0][1]
-    state.server, state.open_client = server, open_client
+    state.server, state.open_client, state.ca_file = server, open_client, files.ca_file
     try:
         yield state
     finally:

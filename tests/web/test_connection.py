@@ -5,6 +5,7 @@ import gc
 import logging
 import os
 import socket
+import threading
 import tracemalloc
 
 import pytest
@@ -273,14 +274,18 @@ async def test_waiting_connections_are_accepted_in_one_turn(tmp_path):
 
 
 @run_on_uvloop
-async def test_handshakes_wait_for_a_slot_that_no_silent_or_unfinished_one_holds(tmp_path):
+async def test_handshakes_use_threads_that_no_silent_or_unfinished_one_holds(tmp_path):
     async with start_server(tmp_path) as state:
-        for data in [b"", b"\x16"] * 2 * server.MAX_HANDSHAKES_PER_TURN:
+        for data in [b"", b"\x16"] * 2 * server.HANDSHAKE_THREAD_COUNT:
             await state.open_client(data, uses_tls=False)
-        slots = state.server._handshake_slots
-        for _ in range(server.MAX_HANDSHAKES_PER_TURN):
-            await slots.acquire()
-        opening = asyncio.create_task(state.open_client())
-        assert not (await asyncio.wait([opening], timeout=0.1))[0]
-        slots.release()
+        open_client, resume_event = await state.open_client(), threading.Event()
+        await open_client.send_request("GET", "/livez")
+        try:
+            for _ in range(server.HANDSHAKE_THREAD_COUNT):
+                state.server._handshake_executor.submit(resume_event.wait)
+            opening = asyncio.create_task(state.open_client())
+            assert not (await asyncio.wait([opening], timeout=0.1))[0]
+            assert (await open_client.send_request("GET", "/livez")).status == 200
+        finally:
+            resume_event.set()
         assert (await (await opening).send_request("GET", "/livez")).status == 200

@@ -8,6 +8,7 @@ from dataclasses import replace
 from types import SimpleNamespace
 
 import msgspec
+import pytest
 from prometheus_client import CollectorRegistry
 
 from tenbridge.audit.log import AuditRecorder
@@ -110,6 +111,36 @@ async def test_request_that_cannot_be_screened_gets_the_response_of_the_handler(
         state.audit.write_failure = None
         await client.send_request("POST", PATH, BODY, Connection="close")
         assert (state.engine.search_count, await client.read_until_closed()) == (3, b"")
+
+
+@pytest.mark.parametrize(
+    "header",
+    [
+        "Content-Length: 0",
+        "Transfer-Encoding: chunked",
+        "Authorization: Bearer other",
+        "Bad Name: 1",
+        "A: b\nc",
+    ],
+)
+@run_on_uvloop
+async def test_request_with_ambiguous_headers_is_left_to_the_parser(tmp_path, header):
+    async with start_overloaded_server(tmp_path) as state:
+        request = format_request("POST", PATH, BODY)
+        screen = state.server._screen
+        assert screen.screen_input(request, None).startswith(b"HTTP/1.1 429")
+        assert screen.screen_input(request.replace(b"Host:", header.encode() + b"\r\nHost:"), None) is None
+        assert [screen.screen_input(data, None) for data in (request[:-1], request + b"G")] == [None, None]
+
+
+@run_on_uvloop
+async def test_body_that_looks_like_a_search_is_not_screened(tmp_path):
+    async with start_overloaded_server(tmp_path) as state:
+        client, body = state.client, format_request("POST", PATH, BODY)
+        client.writer.write(format_request("POST", "/write", body)[: -len(body)])
+        await wait_until(lambda: state.started_count)
+        client.writer.write(body)
+        assert (await client.read_response()).body == body
 
 
 @run_on_uvloop

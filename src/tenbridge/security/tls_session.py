@@ -5,6 +5,7 @@ The event loop's own TLS layer costs half as much again per exchange (journal/tr
 
 import ssl
 from collections.abc import Callable
+from contextlib import suppress
 from typing import Any
 
 # A read of this size returns a whole TLS record.
@@ -45,6 +46,12 @@ class TlsSession:
             if self._outgoing.pending:
                 self._write_records(self._outgoing.read())
         return True
+
+    def send_close_notify(self) -> None:
+        # `unwrap` raises while the other end's alert has yet to arrive.
+        with suppress(ssl.SSLError):
+            self.ssl_object.unwrap()
+        self._write_records(self._outgoing.read())
 
     def decrypt_bytes(self, expected_bytes: int = RECORD_BYTES) -> bytes:
         """Return the plaintext of all complete records, up to the end or the failure of the session."""

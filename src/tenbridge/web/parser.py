@@ -1,7 +1,6 @@
 """aiohttp's request parser, with a limit on the total size of a request's URL and headers."""
 
 import asyncio
-from collections.abc import Callable
 from typing import Any
 
 from aiohttp import StreamReader, web
@@ -9,6 +8,7 @@ from aiohttp.http import HttpProcessingError, HttpRequestParser, RawRequestMessa
 from aiohttp.streams import EMPTY_PAYLOAD
 from aiohttp.web_protocol import MAX_MSG_QUEUE_SIZE
 
+from tenbridge.clock import read_clock
 from tenbridge.errors import InvalidRequestError
 
 # aiohttp's default of 8,190 bytes is below the size of an OIDC token with many groups.
@@ -25,12 +25,10 @@ class HeaderLimitError(HttpProcessingError):
 class RequestParser(HttpRequestParser):
     """`body` belongs to the latest request. `header_bytes` counts the input that has produced nothing yet.
 
-    `intercept_request` sees the last request of each input, and returns True if it has answered that itself.
+    `arrival_time` is the time at which the headers of that request were read.
     """
 
-    def __init__(
-        self, protocol: web.RequestHandler, intercept_request: Callable[[RawRequestMessage, int], bool]
-    ) -> None:
+    def __init__(self, protocol: web.RequestHandler) -> None:
         super().__init__(
             protocol,
             asyncio.get_running_loop(),
@@ -44,7 +42,7 @@ class RequestParser(HttpRequestParser):
         self.body: StreamReader = EMPTY_PAYLOAD
         self.header_bytes = 0
         self._has_failed = False
-        self._intercept_request = intercept_request
+        self.arrival_time = 0.0
 
     def feed_data(self, data: bytes, *_: Any, **__: Any) -> Any:
         if self._has_failed:
@@ -60,7 +58,7 @@ class RequestParser(HttpRequestParser):
                         _check_header_size(message)
                 self.header_bytes = 0
                 if messages:
-                    self.body = messages[-1][1]
+                    self.body, self.arrival_time = messages[-1][1], read_clock()
             elif self.header_bytes > MAX_HEADER_BYTES:
                 raise HeaderLimitError
         except HttpProcessingError:
@@ -68,9 +66,6 @@ class RequestParser(HttpRequestParser):
             # aiohttp queues the error behind the current request, whose handler still awaits its body.
             self.fail_body(InvalidRequestError("request body does not match its Transfer-Encoding"))
             raise
-        if messages and self._intercept_request(messages[-1][0], len(messages)):
-            self.message_consumed()
-            return (), False, b""
         return result
 
     def fail_body(self, error: Exception) -> None:

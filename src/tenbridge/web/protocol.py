@@ -5,18 +5,21 @@ import io
 import socket
 import ssl
 from collections.abc import Awaitable, Callable
+from concurrent.futures import Executor
 from typing import cast
 
 from aiohttp import BytesIOPayload, web
-from aiohttp.http import HttpProcessingError, RawRequestMessage
+from aiohttp.http import HttpProcessingError
 from aiohttp.http_exceptions import LineTooLong
 
 from tenbridge.clock import read_clock
 from tenbridge.errors import InvalidRequestError, LimitExceededError, RequestTooLargeError
 from tenbridge.limits import TRANSFER_CHUNK_BYTES
+from tenbridge.web.half_close import abort_if_abandoned
 from tenbridge.web.parser import MAX_HEADER_BYTES, MAX_LINE_BYTES, HeaderLimitError, RequestParser
 from tenbridge.web.problems import create_problem_response
-from tenbridge.web.screening import MAX_SCREENED_BODY_BYTES, RequestScreen
+from tenbridge.web.screening import RequestScreen
+from tenbridge.web.tls_transport import TlsTransport
 
 # This also applies before the first request, since connection pools connect in advance.
 KEEPALIVE_TIMEOUT_S = 300.0
@@ -27,12 +30,14 @@ PROGRESS_BYTES = 16 * 1024
 MAX_PIPELINED_REQUESTS = 2
 
 _PRIVATE_ATTRIBUTES = (
+    "_current_request",
     "_loop",
     "_max_msg_queue_size",
     "_messages",
     "_msg_queue_resume_size",
     "_parser",
     "_reading_paused",
+    "_request_count",
     "_request_in_progress",
 )
 # An assignment to an attribute that aiohttp has renamed would succeed, and disable a limit silently.
@@ -49,10 +54,7 @@ class HeadersTooLargeError(RequestTooLargeError):
 
 
 class HttpProtocol(web.RequestHandler):
-    """`stall_s` is the time since the client's last progress. It is sampled, so a request sets no timer.
-
-    `arrival_time` is the time at which the headers of the latest request were read.
-    """
+    """`stall_s` is the time since the client's last progress. It is sampled, so a request sets no timer."""
 
     def __init__(
         self, server: web.Server, on_close: Callable[["HttpProtocol"], None], screen: RequestScreen | None
@@ -64,11 +66,10 @@ class HttpProtocol(web.RequestHandler):
             # Paths hold document ids.
             access_log=None,  # type: ignore[arg-type]
         )
-        self._parser = self._request_parser = RequestParser(self, self._intercept_request)
+        self._parser = self._request_parser = RequestParser(self)
         self._max_msg_queue_size = MAX_PIPELINED_REQUESTS
         self._msg_queue_resume_size = MAX_PIPELINED_REQUESTS - 1
         self.stall_s = 0.0
-        self.arrival_time = 0.0
         self.is_draining = False
         self._screen = screen
         # The response of a screened request, while it waits for its audit record.
@@ -77,10 +78,16 @@ class HttpProtocol(web.RequestHandler):
         self._handshake: asyncio.Task[object] | None = None
         self._unclaimed_socket: socket.socket | None = None
         # aiohttp resets `transport` when it starts to close it.
-        self._tls_transport: asyncio.Transport | None = None
+        self._tls_transport: TlsTransport | None = None
+        self._is_half_closed = False
+        self._response_count = 0
         self._response_bytes = 0
         self._write_count = 0
         self._progress: object = None
+
+    @property
+    def arrival_time(self) -> float:
+        return self._request_parser.arrival_time
 
     @property
     def is_handling_request(self) -> bool:
@@ -98,25 +105,20 @@ class HttpProtocol(web.RequestHandler):
         return parser.header_bytes + body_bytes + (self._response_bytes if self.writing_paused else 0)
 
     @property
+    def _has_open_request(self) -> bool:
+        return self._request_in_progress or self._response_count < self._request_count
+
+    @property
     def _is_waiting_for_body(self) -> bool:
         return not (self._request_parser.body.is_eof() or self._messages or self._reading_paused)
 
     def start_handshake(
-        self, client_socket: socket.socket, context: ssl.SSLContext, slots: asyncio.Semaphore
+        self, client_socket: socket.socket, context: ssl.SSLContext, executor: Executor
     ) -> None:
-        """Once the client has sent its first message, hold one of `slots` for a turn of the event loop."""
-
         async def run_handshake() -> None:
-            is_readable = asyncio.Event()
-            self._loop.add_reader(client_socket, is_readable.set)
-            try:
-                await is_readable.wait()
-            finally:
-                self._loop.remove_reader(client_socket)
-            async with slots:
-                await asyncio.sleep(0)
+            transport = TlsTransport(context, self)
             self._unclaimed_socket = None
-            await self._loop.connect_accepted_socket(lambda: self, client_socket, ssl=context)
+            await transport.accept_socket(client_socket, executor)
 
         self._unclaimed_socket = client_socket
         self._handshake = self._loop.create_task(run_handshake())
@@ -152,8 +154,31 @@ class HttpProtocol(web.RequestHandler):
             self._tls_transport.abort()
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        self._tls_transport = cast(asyncio.Transport, transport)
+        self._tls_transport = cast(TlsTransport, transport)
         super().connection_made(transport)
+
+    def data_received(self, data: bytes) -> None:
+        if self._refusal and data:
+            # Responses keep their order, so a client that pipelines gets an earlier refusal now.
+            self._send_refusal()
+        elif (screen := self._screen) and read_clock() < screen.end_time and self._screen_input(screen, data):
+            return
+        super().data_received(data)
+
+    def eof_received(self) -> None:
+        """Answer the complete requests, unless the client has gone."""
+        self._is_half_closed = True
+        self._send_refusal()
+        if not (self._has_open_request and self._request_parser.body.is_eof()):
+            self.force_close()
+            return
+        if not self._messages:
+            self.close()
+        request = self._current_request
+        is_before_response = not self._request_in_progress or (
+            request is not None and not request.writer.output_size
+        )
+        abort_if_abandoned(cast(TlsTransport, self._tls_transport), is_before_response)
 
     def connection_lost(self, exc: BaseException | None) -> None:
         self._on_close(self)
@@ -165,7 +190,9 @@ class HttpProtocol(web.RequestHandler):
         self, request: web.BaseRequest, resp: web.StreamResponse, start_time: float | None
     ) -> Awaitable[tuple[web.StreamResponse, bool]]:
         self._write_count += 1
-        if self.is_draining or not request.content.is_eof() or request.content.exception():
+        self._response_count += 1
+        is_last = self.is_draining or (self._is_half_closed and not self._messages)
+        if is_last or not request.content.is_eof() or request.content.exception():
             resp.force_close()
         self._response_bytes = 0
         if isinstance(resp, web.Response) and isinstance(body := resp.body, bytes):
@@ -195,20 +222,18 @@ class HttpProtocol(web.RequestHandler):
         response.force_close()
         return response
 
-    def _intercept_request(self, message: RawRequestMessage, message_count: int) -> bool:
-        # Responses keep their order, so a client that pipelines gets an earlier refusal now.
-        if is_pipelined := bool(self._refusal):
-            self._send_refusal()
-        self.arrival_time, screen, body = read_clock(), self._screen, self._request_parser.body
-        if screen is None or self.arrival_time > screen.end_time or self.is_draining or self.writing_paused:
+    def _screen_input(self, screen: RequestScreen, data: bytes) -> bool:
+        """Return whether `data` is a request that has been refused."""
+        parser = self._request_parser
+        if (
+            self._has_open_request
+            or parser.header_bytes
+            or not parser.body.is_eof()
+            or self.is_draining
+            or self.writing_paused
+        ):
             return False
-        if is_pipelined or message_count > 1 or self._request_in_progress or self._messages:
-            return False
-        if not body.is_eof() or not 0 < body.total_bytes <= MAX_SCREENED_BODY_BYTES:
-            return False
-        address = self.peername[0] if self.peername else None
-        # No public method reads a stream without consuming it.
-        self._refusal = screen.screen_message(message, b"".join(body._buffer), address) or b""
+        self._refusal = screen.screen_input(data, self.peername[0] if self.peername else None) or b""
         if self._refusal:
             screen.call_after_records(self._send_refusal)
         return bool(self._refusal)

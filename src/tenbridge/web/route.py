@@ -8,13 +8,13 @@ from typing import Any
 from aiohttp.typedefs import Handler
 
 from tenbridge.config import Principal
-from tenbridge.errors import TenbridgeError
+from tenbridge.errors import OverloadedError, TenbridgeError
 from tenbridge.web.json import JSON_MEDIA_TYPE
 
 # Matches `{name}` and aiohttp's `{name:pattern}`.
 PATH_PARAMETER = re.compile(r"\{(\w+)[^}]*\}")
 
-Refusal = tuple[TenbridgeError, dict[str, Any]]
+Refusal = tuple[OverloadedError, dict[str, Any]]
 
 
 @dataclass(frozen=True)

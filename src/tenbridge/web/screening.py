@@ -1,26 +1,40 @@
-"""Refuses excess requests as soon as they are parsed, at a fraction of the cost of their handler."""
+"""Refuses excess requests before they are parsed, at a fraction of the cost of their handler."""
 
 import asyncio
 import math
+import re
 from collections.abc import Callable
+from functools import lru_cache
 from http import HTTPStatus
 
-from aiohttp import HttpVersion11, hdrs, web
+from aiohttp import hdrs, web
 from aiohttp.helpers import rfc822_formatted_time
-from aiohttp.http import RawRequestMessage
 
 from tenbridge.audit.log import AuditRecorder
 from tenbridge.clock import read_clock
 from tenbridge.config import Principal
-from tenbridge.errors import TenbridgeError
+from tenbridge.errors import OverloadedError
 from tenbridge.web.problems import PROBLEM_MEDIA_TYPE, encode_problem, get_problem_headers
 from tenbridge.web.request_ids import REQUEST_ID_HEADER, create_request_id
 from tenbridge.web.route import Route
 
 # Requests are screened for this long after a refusal, and a token is recognized for at most twice as long.
 SCREENING_DURATION_S = 5.0
-MAX_SCREENED_BODY_BYTES = 8 * 1024
+MAX_SCREENED_BYTES = 16 * 1024
 MAX_KNOWN_TOKENS = 4_096
+_CACHED_RESPONSE_COUNT = 64
+
+# Matches only headers that leave no doubt about the body's bytes and the connection's next request.
+_HEADERS_PATTERN = rb"""
+    (?i:(?:
+        authorization:\ (?(1)(?!))([ -~]+)
+      | content-length:\ (?(2)(?!))([0-9]{1,5})
+      | connection:\ keep-alive
+      | (?!(?:authorization|content-length|(?:content|transfer)-encoding):)
+        (?!(?:(?:proxy-)?connection|upgrade|expect):)
+        [a-z0-9-]+:[ -~]*
+    )\r\n)+\r\n
+"""
 
 
 class RequestScreen:
@@ -31,11 +45,13 @@ class RequestScreen:
 
     def __init__(self, route: Route, audit: AuditRecorder) -> None:
         self.end_time = -math.inf
-        self._route = route
+        self._screen_request = route.screen_request
         self._route_name = f"{route.method} {route.template}"
+        request_line = re.escape(f"{route.method} {route.path} HTTP/1.1\r\n".encode())
+        self._match_head = re.compile(request_line + _HEADERS_PATTERN, re.VERBOSE).match
         self._audit = audit
         # By Authorization header.
-        self._tokens: dict[str, Principal] = {}
+        self._tokens: dict[bytes, Principal] = {}
         self._waiting_callbacks: list[Callable[[], None]] = []
         self._tasks: set[asyncio.Task[None]] = set()
 
@@ -46,29 +62,27 @@ class RequestScreen:
         if read_clock() < self.end_time and len(self._tokens) < MAX_KNOWN_TOKENS:
             if not self._tokens:
                 asyncio.get_running_loop().call_later(2 * SCREENING_DURATION_S, self._tokens.clear)
-            self._tokens[request.headers[hdrs.AUTHORIZATION]] = token
+            self._tokens[request.headers[hdrs.AUTHORIZATION].encode(errors="surrogateescape")] = token
 
-    def screen_message(self, message: RawRequestMessage, body: bytes, address: str | None) -> bytes | None:
-        """Return the HTTP response of a request that is refused, and record it."""
-        route = self._route
+    def screen_input(self, data: bytes, address: str | None) -> bytes | None:
+        """If `data` is exactly one request, which is refused, record it and return its HTTP response."""
         if (
-            (message.method, message.path, message.version) != (route.method, route.path, HttpVersion11)
-            or message.should_close
-            or message.upgrade
-            or hdrs.CONTENT_ENCODING in message.headers
-            or (token := self._tokens.get(message.headers.get(hdrs.AUTHORIZATION, ""))) is None
-            or route.screen_request is None
+            len(data) > MAX_SCREENED_BYTES
+            or (head := self._match_head(data)) is None
+            or int(head[2] or -1) != len(data) - head.end()
+            or (token := self._tokens.get(head[1])) is None
+            or self._screen_request is None
             or not self._audit.is_writable
         ):
             return None
         request_id = create_request_id()
-        if (refusal := route.screen_request(token, request_id, body)) is None:
+        if (refusal := self._screen_request(token, request_id, data[head.end() :])) is None:
             return None
         error, fields = refusal
         self.end_time = read_clock() + SCREENING_DURATION_S
         fields.update(route=self._route_name, status=error.http_status, code=error.code, address=address)
         self._audit.record_event("request", token, request_id, **fields)
-        return _format_response(error, request_id)
+        return request_id.encode().join(_format_response(error.detail, rfc822_formatted_time()))
 
     def call_after_records(self, callback: Callable[[], None]) -> None:
         """The refusals of one turn of the event loop share their wait for the audit log."""
@@ -88,12 +102,14 @@ class RequestScreen:
 SCREEN_KEY = web.AppKey("screen", RequestScreen)
 
 
-def _format_response(error: TenbridgeError, request_id: str) -> bytes:
+@lru_cache(_CACHED_RESPONSE_COUNT)
+def _format_response(detail: str, date: str) -> tuple[bytes, bytes]:
+    """Return the bytes before and after the request id."""
+    error = OverloadedError(detail)
     body, status = encode_problem(error), HTTPStatus(error.http_status)
     headers = "".join([f"{name}: {value}\r\n" for name, value in get_problem_headers(error).items()])
     head = (
         f"HTTP/1.1 {status.value} {status.phrase}\r\nContent-Type: {PROBLEM_MEDIA_TYPE}\r\n{headers}"
-        f"Content-Length: {len(body)}\r\nDate: {rfc822_formatted_time()}\r\n"
-        f"{REQUEST_ID_HEADER}: {request_id}\r\n\r\n"
+        f"Content-Length: {len(body)}\r\nDate: {date}\r\n{REQUEST_ID_HEADER}: "
     )
-    return head.encode() + body
+    return head.encode(), b"\r\n\r\n" + body

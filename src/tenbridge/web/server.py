@@ -6,6 +6,7 @@ import random
 import socket
 import ssl
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, cast
 
@@ -27,8 +28,8 @@ SHUTDOWN_TIMEOUT_S = 2.0
 CONNECTION_BACKLOG = 2048
 MAX_CONNECTIONS = 4096
 MAX_ACCEPTS_PER_TURN = 16
-# A TLS handshake takes 0.4 to 3 ms, depending on the key exchange, and delays the open connections as long.
-MAX_HANDSHAKES_PER_TURN = 4
+# A TLS handshake computes for 0.4 to 3 ms, depending on the key exchange, and does not hold the GIL.
+HANDSHAKE_THREAD_COUNT = 2
 CHECK_INTERVAL_S = 1.0
 # Spreads the TLS handshakes of the clients that are asked to reconnect.
 RECONNECTIONS_PER_S = 400
@@ -39,7 +40,7 @@ MAX_STALLED_BYTES = 128 * 1024 * 1024
 class HttpsServer:
     """A handler is cancelled when its client disconnects.
 
-    The server accepts sockets itself, because `create_server` reveals none before its TLS handshake ends.
+    The server accepts sockets itself, so that `dispatch_connection` can pass them to other processes.
     """
 
     def __init__(self, application: web.Application) -> None:
@@ -52,7 +53,7 @@ class HttpsServer:
         self._listeners: list[socket.socket] = []
         # An insertion-ordered set, so that the oldest of equally stalled connections is evicted.
         self._connections: dict[HttpProtocol, None] = {}
-        self._handshake_slots = asyncio.Semaphore(MAX_HANDSHAKES_PER_TURN)
+        self._handshake_executor = ThreadPoolExecutor(HANDSHAKE_THREAD_COUNT, "handshake")
         self._tasks = TaskSet()
         # Receives each accepted socket.
         self.dispatch_connection: Callable[[socket.socket], None] = self.serve_connection
@@ -99,7 +100,7 @@ class HttpsServer:
             cast(web.Server, self._runner.server), self._remove_connection, self._screen
         )
         self._connections[connection] = None
-        connection.start_handshake(client_socket, self.context, self._handshake_slots)
+        connection.start_handshake(client_socket, self.context, self._handshake_executor)
 
     def release_connections(self) -> None:
         """End each open connection with a `Connection: close` response, so that no request fails."""
@@ -123,6 +124,7 @@ class HttpsServer:
             connection.cancel_handshake()
         await self._tasks.close()
         await self._runner.cleanup()
+        self._handshake_executor.shutdown(wait=False)
 
     def _watch_listener(self, listener: socket.socket) -> None:
         if listener in self._listeners:
