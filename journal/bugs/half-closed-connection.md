@@ -1,4 +1,4 @@
-# A request on a half-closed connection gets no response (open)
+# A request on a half-closed connection gets no response
 
 **Found by** an independent test of the known limits.
 
@@ -6,7 +6,7 @@
 
 **Cause.** The server cancels a handler at the end of its connection's input.
 
-**Fix.** None. Returning true from `eof_received` was tried with a minimal server. The TLS layers of uvloop and of asyncio both close
+**First attempt.** Returning true from `eof_received` was tried with a minimal server. The TLS layers of uvloop and of asyncio both close
 the connection anyway ("has no effect when using ssl"): the client got no byte, and got the reply without the half-close. Another
 TLS layer would not be enough. A client's `close` sends the same FIN as its `shutdown`, so abandoned searches and loads would
 keep running, and the rest of an abandoned load could overwrite later writes. No acknowledged write is lost.
@@ -25,4 +25,10 @@ socket answers that with RST. Both kinds of half-closing client got their respon
 Each half-close equals a way of abandoning a request. Further probe bytes were not tried; they could reveal a proxied `close`, but only round
 trips later. A cancelled load must stop, so the prototype was not adopted.
 
-**Expected failure.** `test_put_is_answered_after_a_half_close` in `tests/known_issues/test_http.py`.
+**Fix.** The further probes work. `HTTP/1.` starts every response, so its seven bytes leave one at a time, after 0, 1, 5, 21 and 85 ms and then every 250 ms, and a reset
+cancels the handler. A closed socket resets at the first probe, and a TCP proxy at a later one. So an abandoned request now runs for a few more round trips. That is no new kind of risk: a FIN
+can be delayed or lost too. `web/tls_transport.py` provides the TLS layer that can write after a FIN.
+
+`close_notify` still cancels. We first probed after it too, but uvloop's `close` discards all data until the server's alert arrives, so it never resets, and its abandoned loads would have continued.
+
+**Tests.** `tests/web/test_half_close.py`.

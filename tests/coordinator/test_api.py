@@ -1,12 +1,12 @@
 """The HTTP routes over TLS, on a leader and through a follower, with real model files."""
 
-import asyncio
 import hashlib
 import ssl
 from contextlib import AsyncExitStack, asynccontextmanager
 from types import SimpleNamespace
 
 import aiohttp
+import uvloop
 from msgspec.structs import replace
 from prometheus_client import CollectorRegistry
 
@@ -104,7 +104,7 @@ def test_follower_serves_rounds_uploads_and_rollbacks(tmp_path):
             assert "tenbridge_coordinator_active_version 3.0" in await (await leader.get("/metrics")).text()
             assert "tenbridge_coordinator_is_leader 0.0" in await (await follower.get("/metrics")).text()
 
-    asyncio.run(run_scenario())
+    uvloop.run(run_scenario())
 
 
 def test_bad_requests_name_the_cause_and_publish_nothing(tmp_path):
@@ -135,4 +135,4 @@ def test_bad_requests_name_the_cause_and_publish_nothing(tmp_path):
             assert set(document["paths"]["/v1/models"]) == {"get", "post"}
             assert (await send_request(leader, "GET", "/readyz"))[0] == 200
 
-    asyncio.run(run_scenario())
+    uvloop.run(run_scenario())
