@@ -7,11 +7,11 @@ TEST_WORKERS ?= $(shell $(PYTHON) -c "import os; print(min(8, max(1, len(os.sche
 FAULT_RUNS := tests/faults/test_short_run.py
 FAULT_WORKERS := $(if $(filter 1 2 3,$(TEST_WORKERS)),1,2)
 LOWEST_ENVIRONMENT := build/lowest-versions
-# Together, these tests call every dependency of the package and of its langchain and parquet extras.
+# Together, these tests call every dependency of the package and of its documents, langchain and parquet extras.
 LOWEST_TESTS ?= tests/audit/test_audit_log.py \
 	tests/cli/test_commands.py::test_document_text_is_neither_markup_nor_escapes \
 	tests/cluster/test_certificates.py tests/encoder/test_loading.py tests/index/test_version_index.py \
-	tests/integrations tests/loading/test_parquet.py tests/security/test_oidc.py \
+	tests/integrations tests/loading/test_extraction.py tests/loading/test_parquet.py tests/security/test_oidc.py \
 	tests/storage/test_database.py tests/training/test_secure_aggregation.py tests/transport tests/web
 
 .PHONY: install demo test test-lowest-versions test-sanitizers lint format schema release-schema
@@ -33,7 +33,7 @@ test: install
 
 test-lowest-versions: install
 	$(BIN)/uv venv --quiet --clear --python $(BIN)/python $(LOWEST_ENVIRONMENT)
-	$(BIN)/uv pip compile --quiet pyproject.toml --extra langchain --extra parquet \
+	$(BIN)/uv pip compile --quiet pyproject.toml --extra documents --extra langchain --extra parquet \
 		--resolution lowest-direct --output-file $(LOWEST_ENVIRONMENT)/constraints.txt
 	$(BIN)/uv pip install --quiet --python $(LOWEST_ENVIRONMENT) \
 		--constraints $(LOWEST_ENVIRONMENT)/constraints.txt --editable '.[test]'

@@ -358,7 +358,7 @@ def test_byte_order_mark_selects_the_encoding(tmp_path, file_encoding, settings)
     [
         ("a.csv", "id,text\n1,a\n".encode("utf-16-le"), "--encoding"),
         ("a.csv", b"id,text\n" + b"1,a\n" * 5_000 + b"2,caf\xe9\n", "a.csv:5002: the file is not text"),
-        ("a.xlsx", b"PK\x03\x04\x14\x00\xff", "Excel workbook"),
+        ("a.csv", b"PK\x03\x04\x14\x00\xff", "save it as XLSX"),
         ("a.csv.gz", gzip.compress(b"id,text\n1,a\n", mtime=0)[:-8], "invalid gzip"),
     ],
     ids=["utf-16", "cp1252", "workbook", "truncated"],

@@ -115,6 +115,15 @@ def load_files(
     skip_footer: Annotated[
         int, Option(min=0, metavar="N", help="Skip the last N non-empty lines of each CSV file.")
     ] = 0,
+    sheet: Annotated[
+        list[str] | None, Option(metavar="NAME", help="Read only this sheet of each workbook. Repeatable.")
+    ] = None,
+    workbooks_as_text: Annotated[
+        bool, Option("--workbooks-as-text", help="Load each workbook as one text, and not as tables.")
+    ] = False,
+    allow_scanned_pages: Annotated[
+        bool, Option("--allow-scanned-pages", help="Load the other pages of a partly scanned PDF.")
+    ] = False,
     training_pairs: Annotated[
         bool, Option("--training-pairs", help="Rows are training pairs: query and document_id.")
     ] = False,
@@ -122,7 +131,7 @@ def load_files(
     concurrency: Annotated[int, Option(min=1, max=32, help="Requests in flight.")] = LoadOptions.concurrency,
     as_json: JsonFlag = False,
 ) -> None:
-    """Load documents or training pairs from JSON Lines, CSV, Parquet or text files, also gzipped.
+    """Load JSON Lines, CSV, Parquet, XLSX, text, PDF, DOCX or e-mail files, also gzipped.
 
     All input is validated first, and a malformed file saves nothing. A row with an invalid value is rejected,
     and the others are saved. The exit code is then 1. A row replaces the stored row with its id, with all of
@@ -141,6 +150,9 @@ def load_files(
         quoting=quoting,
         allow_ragged_rows=allow_ragged_rows,
         skip_footer=skip_footer,
+        sheets=tuple(sheet or ()),
+        workbooks_as_text=workbooks_as_text,
+        allow_scanned_pages=allow_scanned_pages,
         expected_row_count=expect_rows,
         default_flag=None if default_flag is None else default_flag == _Flag.TRUE,
         training_pairs=training_pairs,

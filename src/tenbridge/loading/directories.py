@@ -8,7 +8,7 @@ from pathlib import Path, PurePath
 from urllib.parse import unquote
 
 from tenbridge.errors import InvalidRequestError
-from tenbridge.loading.options import InputFormat, normalize_name
+from tenbridge.loading.options import EXTRACTED_FORMATS, InputFormat, normalize_name
 
 STDIN_PATH = Path("-")
 FORMATS_BY_SUFFIX = {
@@ -20,9 +20,12 @@ FORMATS_BY_SUFFIX = {
     ".parquet": InputFormat.PARQUET,
     ".txt": InputFormat.TEXT,
     ".md": InputFormat.TEXT,
+    **{f".{each}": each for each in EXTRACTED_FORMATS},
 }
 TEXT_SUFFIXES = [suffix for suffix, each in FORMATS_BY_SUFFIX.items() if each == InputFormat.TEXT]
 
+# Office keeps a hidden lock file `~$NAME` beside each open document.
+_HIDDEN_PREFIXES = (".", "~$")
 _NULL_PARTITION = "__HIVE_DEFAULT_PARTITION__"
 _UNCOMMITTED_DIRECTORY = re.compile(r"_(temporary|temp|tmp|\w*staging)")
 _TRANSACTION_LOGS = {"_delta_log/": "Delta Lake", ".hoodie/": "Hudi", "metadata/snap-*.avro": "Iceberg"}
@@ -68,7 +71,7 @@ def _list_entries(path: Path, is_auxiliary: bool) -> Iterator[Path]:
         return
     _check_table(path)
     for child in sorted(path.iterdir(), key=_get_sort_key):
-        if child.name.startswith(".") or _UNCOMMITTED_DIRECTORY.fullmatch(child.name):
+        if child.name.startswith(_HIDDEN_PREFIXES) or _UNCOMMITTED_DIRECTORY.fullmatch(child.name):
             continue
         is_child_auxiliary = is_auxiliary or (child.name.startswith("_") and "=" not in child.name)
         if child.is_dir() and not child.is_symlink():

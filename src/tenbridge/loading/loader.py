@@ -201,11 +201,12 @@ class Loader:
 
 
 def detects_truncation(paths: Sequence[Path], options: LoadOptions) -> bool:
-    """Gzip and Parquet files end in a trailer. A directory or a pipe may lack whole files."""
+    """Gzip, Parquet and XLSX files end in a trailer. A directory or a pipe may lack whole files."""
     return all(
         path.is_file()
         and (
-            path.suffix.lower() == ".gz" or (options.input_format or find_format(path)) == InputFormat.PARQUET
+            path.suffix.lower() == ".gz"
+            or (options.input_format or find_format(path)) in (InputFormat.PARQUET, InputFormat.XLSX)
         )
         for path in paths
     )

@@ -17,6 +17,14 @@ class InputFormat(StrEnum):
     CSV = "csv"
     PARQUET = "parquet"
     TEXT = "text"
+    PDF = "pdf"
+    DOCX = "docx"
+    XLSX = "xlsx"
+    EML = "eml"
+
+
+# See `extraction/`.
+EXTRACTED_FORMATS = (InputFormat.PDF, InputFormat.DOCX, InputFormat.XLSX, InputFormat.EML)
 
 
 class Quoting(StrEnum):
@@ -54,6 +62,9 @@ class LoadOptions:
     quoting: Quoting | None = None
     allow_ragged_rows: bool = False
     skip_footer: int = 0
+    sheets: tuple[str, ...] = ()
+    workbooks_as_text: bool = False
+    allow_scanned_pages: bool = False
     expected_row_count: int | None = None
     default_flag: bool | None = None
     training_pairs: bool = False
@@ -89,6 +100,12 @@ class LoadOptions:
     @cached_property
     def private_name(self) -> str:
         return self.private_column or "private"
+
+    def is_text_format(self, input_format: InputFormat) -> bool:
+        """Return whether a file of that format is one row, which its path identifies."""
+        if input_format == InputFormat.XLSX:
+            return self.workbooks_as_text
+        return input_format == InputFormat.TEXT or input_format in EXTRACTED_FORMATS
 
     def list_named_columns(self) -> list[str]:
         """Return the columns that options name. Each must exist in every file, or in its path."""

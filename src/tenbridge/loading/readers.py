@@ -6,7 +6,7 @@ import io
 import sys
 import zlib
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import ExitStack, contextmanager, nullcontext
+from contextlib import ExitStack, closing, contextmanager, nullcontext
 from functools import partial
 from pathlib import Path, PurePath
 from typing import IO, Any
@@ -24,10 +24,12 @@ from tenbridge.loading.directories import (
     read_partitions,
     remove_gzip_suffix,
 )
+from tenbridge.loading.extraction.process import Extractor
 from tenbridge.loading.identifiers import get_case_value
 from tenbridge.loading.json_lines import read_json_lines
-from tenbridge.loading.options import InputFormat, LoadOptions
+from tenbridge.loading.options import EXTRACTED_FORMATS, InputFormat, LoadOptions
 from tenbridge.loading.rows import InputFile, MalformedInputError, Row
+from tenbridge.loading.sheets import read_tables
 from tenbridge.loading.values import BOOLEANS
 
 MAX_ROW_CHARACTERS = MAX_BODY_BYTES
@@ -52,6 +54,7 @@ class InputReader:
         self._paths = paths
         self._options = options
         self._on_warning = on_warning
+        self._extractor = Extractor(options)
         self._finished_bytes = 0
         self._current_file: IO[bytes] | None = None
         # The `id=VALUE` directories that have given their id to a row.
@@ -69,6 +72,10 @@ class InputReader:
 
     def read_rows(self) -> Iterator[Row]:
         """Read the input once. MalformedInputError invalidates the rows that were yielded before it."""
+        with closing(self._extractor):
+            yield from self._read_paths()
+
+    def _read_paths(self) -> Iterator[Row]:
         for root_index, root in enumerate(self._paths):
             if is_uncommitted(root, len(self._paths)):
                 cause = "the path is named like the uncommitted output of a batch job; omit or rename it"
@@ -85,7 +92,8 @@ class InputReader:
                     )
                     raise MalformedInputError(file.name, 0, cause)
                 for row in self._read_file(path, file, name, input_format or InputFormat.JSONL):
-                    if is_directory:
+                    # The sheets of a workbook have no order either.
+                    if is_directory or row.file != file.name:
                         row.directory_index = root_index
                     if file.partitions:
                         if file.partitions.get(self._options.id_name):
@@ -97,7 +105,7 @@ class InputReader:
     def _read_file(
         self, path: Path, file: InputFile, name: PurePath, input_format: InputFormat
     ) -> Iterator[Row]:
-        if input_format == InputFormat.TEXT:
+        if is_text_file := self._options.is_text_format(input_format):
             _check_text_file(file, name, self._options)
         try:
             with ExitStack() as stack:
@@ -107,7 +115,7 @@ class InputReader:
                 with _decompress_stream(file, stream) if is_gzip else nullcontext(stream) as content:
                     yield from self._read_stream(file, name, content, input_format)
         except MalformedInputError as error:
-            if input_format != InputFormat.TEXT:
+            if not is_text_file:
                 raise
             # The path gives the id and the flag of a text file, so its content affects no other row.
             yield Row(file.name, 1, {"id": _get_file_id(name)}, is_text_file=True, defect=error.cause)
@@ -125,6 +133,15 @@ class InputReader:
                 detail = 'Parquet needs the "parquet" extra: pip install ".[parquet]"'
                 raise ConfigurationError(detail) from error
             yield from read_parquet(file, stream, options)
+            return
+        if input_format in EXTRACTED_FORMATS and options.is_text_format(input_format):
+            result = self._extractor.read_text(file, stream, input_format)
+            for warning in result.warnings:
+                self._on_warning(f"{file.name}: {warning}")
+            yield _create_file_row(file, name, result.text)
+            return
+        if input_format == InputFormat.XLSX:
+            yield from read_tables(file, self._extractor.read_sheets(file, stream), options)
             return
         with io.TextIOWrapper(stream, _select_encoding(file, stream.peek(4), options)) as text:
             if input_format == InputFormat.TEXT:
@@ -166,7 +183,7 @@ def _format_path(path: Path) -> str:
 def _select_encoding(file: InputFile, prefix: bytes, options: LoadOptions) -> str:
     """A byte order mark in the file's `prefix` overrides `options.encoding`."""
     if prefix.startswith(_WORKBOOK_SIGNATURES):
-        cause = "the file is an Excel workbook or a ZIP archive; save each sheet as CSV"
+        cause = "the file is an Office document or a ZIP archive; save it as XLSX or DOCX, with that suffix"
         raise MalformedInputError(file.name, 0, cause)
     return next(
         (name for mark, name in _ENCODINGS_BY_MARK.items() if prefix.startswith(mark)), options.encoding
@@ -245,4 +262,8 @@ def _read_text_file(file: InputFile, name: PurePath, text: io.TextIOWrapper) -> 
     if len(content) > MAX_ROW_CHARACTERS:
         cause = f"the file exceeds the limit of {MAX_ROW_CHARACTERS} characters"
         raise MalformedInputError(file.name, 0, cause)
-    return Row(file.name, 1, {"id": _get_file_id(name), "text": content.strip()}, is_text_file=True)
+    return _create_file_row(file, name, content)
+
+
+def _create_file_row(file: InputFile, name: PurePath, text: str) -> Row:
+    return Row(file.name, 1, {"id": _get_file_id(name), "text": text.strip()}, is_text_file=True)

@@ -13,11 +13,11 @@ from urllib.parse import unquote
 from msgspec.structs import replace
 
 from tenbridge.client import Client
-from tenbridge.loading.directories import TEXT_SUFFIXES
+from tenbridge.loading.directories import TEXT_SUFFIXES, find_format
 from tenbridge.loading.documents import EXPLICIT_CASE_SOURCE, IdSource, InputRow, encode_json, hash_path
 from tenbridge.loading.identifiers import is_within_id_limit
 from tenbridge.loading.inventory import Inventory
-from tenbridge.loading.options import LoadOptions, normalize_name
+from tenbridge.loading.options import EXTRACTED_FORMATS, InputFormat, LoadOptions, normalize_name
 from tenbridge.loading.stored_rows import StoredRows, get_stored_case_id
 from tenbridge.loading.values import OPPOSITE_FLAGS
 from tenbridge.protocol.api import StoredDocument
@@ -219,7 +219,7 @@ class TextFileResolver:
         path, file = str(row.written_id), os.path.abspath(self._inventory.get_file(row))
         stem, suffix = os.path.splitext(path)
         paths = [path]
-        for other_suffix in TEXT_SUFFIXES:
+        for other_suffix in () if find_format(PurePosixPath(path)) in EXTRACTED_FORMATS else TEXT_SUFFIXES:
             other_file = os.path.join(os.path.dirname(file), os.path.basename(stem) + other_suffix)
             if other_suffix != suffix and not os.path.lexists(other_file):
                 paths.append(stem + other_suffix)
@@ -260,7 +260,9 @@ class TextFileResolver:
 
 
 def _get_legacy_id(path: str) -> str:
-    return os.path.splitext(path)[0]
+    """Earlier releases could not read binary files, so `7.pdf` is unrelated to a stored id `7`."""
+    is_binary = find_format(PurePosixPath(path)) in (InputFormat.PDF, InputFormat.DOCX, InputFormat.XLSX)
+    return path if is_binary else os.path.splitext(path)[0]
 
 
 def _get_path_hash(source: str | None) -> str | None:
