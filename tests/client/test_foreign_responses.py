@@ -51,7 +51,7 @@ def list_calls(class_name, tmp_path):
         **dict.fromkeys(("search_batch", "read_documents", "find_chunk_ids", "find_padded_ids"), (["a"],)),
         **dict.fromkeys(("list_case_documents", "delete_documents", "delete_cases"), (["a"],)),
         **dict.fromkeys(("derive_file_ids", "list_file_documents"), (["a"],)),
-        "count_private_documents": (),
+        **dict.fromkeys(("count_private_documents", "list_documents"), ()),
         **dict.fromkeys(("put_documents", "put_training_pairs"), ([{"id": "a"}],)),
         **dict.fromkeys(("get_access_request", "review_access_request"), (request_id,)),
         "decline_access_request": (request_id,),
@@ -71,7 +71,9 @@ def test_every_method_refuses_every_foreign_response(start_server, create_client
     client = create_client(server, class_name=class_name)
     methods = {name for name in vars(getattr(tenbridge, class_name)) if not name.startswith("_")}
     # It sends no request without a valid backup, and decodes its responses like the others.
-    assert methods - {"restore_backup"} == calls.keys()
+    methods -= {"restore_backup"}
+    # It calls `list_documents`.
+    assert methods - {"iterate_documents"} == calls.keys()
     for name, arguments in calls.items():
         for reply in FOREIGN_REPLIES:
             server.replies.append(reply)

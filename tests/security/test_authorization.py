@@ -26,6 +26,7 @@ GATEWAY_ROUTES = PUBLIC_ROUTES | {
     "PUT /v1/documents/{id}": "loader",
     "DELETE /v1/documents/{id}": "loader",
     "POST /v1/documents": "loader",
+    "GET /v1/documents": "loader",
     "POST /v1/deletions": "loader",
     "POST /v1/chunk-ids": "loader",
     "POST /v1/padded-ids": "loader",
@@ -98,6 +99,7 @@ NODE_METHODS = {
     """,
     "own_gateway": """
         put_documents delete_documents delete_cases add_pairs get_document search_site ping_search
+        list_records
         list_file_documents count_private_documents link_chunks delete_legacy_chunks
         find_chunk_ids list_case_documents read_documents search_site_bulk read_rows await_retirement
         get_search_counters get_site_status gateway_heartbeat adopt_record read_model

@@ -3,14 +3,16 @@
 import re
 from collections.abc import Iterable
 from contextlib import suppress
+from itertools import islice
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, NamedTuple
 
+import msgspec
 import typer
 
 from tenbridge.cli.connection import Connection, JsonFlag, add_connection_options
 from tenbridge.cli.input import read_lines
-from tenbridge.cli.output import print_diagnostic, print_json, print_table, print_text
+from tenbridge.cli.output import configure_stdout, print_diagnostic, print_json, print_table, print_text
 from tenbridge.errors import InvalidRequestError, NotFoundError, TenbridgeError, UnavailableError
 from tenbridge.limits import MAX_LOOKUP_IDS
 from tenbridge.loading.directories import TEXT_SUFFIXES
@@ -24,6 +26,7 @@ from tenbridge.loading.identifiers import (
 from tenbridge.protocol.api import StoredDocument
 from tenbridge.protocol.chunk_ids import OWN_CASE_SOURCE, get_parent_id
 from tenbridge.protocol.document_limits import check_record_id
+from tenbridge.protocol.listing import MAX_LIST_LIMIT
 from tenbridge.protocol.padding import remove_id_padding
 
 if TYPE_CHECKING:
@@ -35,6 +38,7 @@ app = typer.Typer()
 _LOOKUP_OPTIONS = {"timeout_s": 3, "read_retry_timeout_s": 0, "write_retry_timeout_s": 0}
 _QUOTED_CELL = re.compile(r'=?"(.+)"')
 _MAX_WARNINGS = 20
+_encode_lines = msgspec.json.Encoder().encode_lines
 # Earlier releases gave a split row without a case the case `ID` or `row:ID`.
 _OWN_CASE_PREFIX = "row:"
 
@@ -69,6 +73,27 @@ def get_document(
         print_text(f"\n{document.text}")
         if document.chunk_count:
             print_diagnostic(f"note: this is one of the {document.chunk_count:,} chunks of its record")
+
+
+@app.command("list")
+@add_connection_options
+def list_documents(
+    connection: Connection,
+    as_json: Annotated[
+        bool, typer.Option("--json", help="Print JSON lines, with revisions and flags.")
+    ] = False,
+) -> None:
+    """Print the id of each record of your own site, in no particular order."""
+    configure_stdout("utf-8")
+    with connection.open_gateway("loader") as client:
+        documents = client.iterate_documents()
+        while batch := list(islice(documents, MAX_LIST_LIMIT)):
+            lines = (
+                _encode_lines(batch).decode()
+                if as_json
+                else "\n".join([each.id.replace("\n", "\\u000a") for each in batch])
+            )
+            print_text(lines.removesuffix("\n"))
 
 
 @app.command("delete")

@@ -2,7 +2,7 @@
 
 import codecs
 import math
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field, fields, is_dataclass
 from typing import Any
 
@@ -29,6 +29,21 @@ class Batch:
 
     def encode_body(self) -> bytes:
         return b"\n".join(self.lines)
+
+    def reduce_size(self) -> "list[Batch]":
+        """Return both halves of a batch that a proxy has refused, or the rejection of its only line."""
+        if len(self.lines) == 1:
+            detail = (
+                f"a proxy refuses the line's {len(self.lines[0])} bytes with status=413; raise its body limit"
+            )
+            return [Batch(self.offset, 0, [b""], [LineError(1, None, LimitExceededError.code, detail)])]
+        middle = len(self.lines) // 2
+        return [self._slice_lines(0, middle), self._slice_lines(middle, len(self.lines))]
+
+    def _slice_lines(self, start: int, stop: int) -> "Batch":
+        lines, errors = self.lines[start:stop], [each for each in self.errors if start < each.line <= stop]
+        errors = [msgspec.structs.replace(each, line=each.line - start) for each in errors]
+        return Batch(self.offset + start, sum(map(estimate_cost, lines)), lines, errors)
 
     def matches_response(self, response: BulkResponse) -> bool:
         """The gateway saves or rejects every line that is not blank, after a byte order mark."""
@@ -62,10 +77,13 @@ def check_bulk_arguments(items: Iterable[object], batch_size: int) -> None:
 
 
 def split_batches(
-    items: Iterable[object], batch_size: int, pacer: BatchPacer | None = None
+    items: Iterable[object],
+    batch_size: int,
+    pacer: BatchPacer | None = None,
+    get_max_bytes: Callable[[], int] = lambda: MAX_BODY_BYTES,
 ) -> Iterator[Batch]:
     check_bulk_arguments(items, batch_size)
-    batch, body_size = Batch(offset=0), 0
+    batch, body_size, max_bytes = Batch(offset=0), 0, min(_TARGET_BODY_BYTES, get_max_bytes())
     for item in items:
         line, refusal = b"", None
         try:
@@ -74,11 +92,12 @@ def split_batches(
             refusal = error
         if batch.lines and (
             len(batch.lines) == batch_size
-            or body_size + len(line) > _TARGET_BODY_BYTES
+            or body_size + len(line) > max_bytes
             or (pacer is not None and batch.cost >= pacer.cost_limit)
         ):
             yield batch
             batch, body_size = Batch(offset=batch.offset + len(batch.lines)), 0
+            max_bytes = min(max_bytes, get_max_bytes())
         batch.lines.append(line)
         batch.cost += estimate_cost(line)
         body_size += len(line) + 1

@@ -6,14 +6,21 @@ from collections.abc import Callable, Iterable, Iterator, Mapping
 from functools import partial
 from itertools import islice
 from numbers import Real
-from typing import Any, Literal
+from typing import Any, Literal, TypeVar
 from urllib.parse import quote
 
 from msgspec import to_builtins
 from msgspec.structs import replace
 
-from tenbridge.client import access_requests, administration, backup, erasure, load_lookups
-from tenbridge.client.batching import DEFAULT_BATCH_SIZE, check_bulk_arguments, encode_json, split_batches
+from tenbridge.client import access_requests, administration, backup, erasure, listing, load_lookups
+from tenbridge.client.batching import (
+    DEFAULT_BATCH_SIZE,
+    Batch,
+    check_bulk_arguments,
+    encode_json,
+    split_batches,
+)
+from tenbridge.client.body_limits import is_body_too_large, send_in_parts
 from tenbridge.client.drivers import AsyncDriver, SyncDriver, create_async_method, create_sync_method
 from tenbridge.client.pacing import BatchPacer
 from tenbridge.client.search_retries import DEFAULT_SEARCH_TIMEOUT_MS, SearchRepeater
@@ -59,6 +66,7 @@ from tenbridge.protocol.documents import CaseDocument
 from tenbridge.protocol.overview import CallerIdentity, ConsortiumOverview
 from tenbridge.validation import convert_value
 
+T = TypeVar("T")
 BatchCallback = Callable[[BulkResponse], None]
 
 _NDJSON = "application/x-ndjson"
@@ -188,7 +196,7 @@ def put_document(
     """Create or replace one record, with all its chunks. Other sites and training never see a `private` one.
 
     Pass either `text`, or `chunks`, which become the documents `ID`, `ID#chunk=2` and so on.
-    With `private=None`, a live record keeps its flag, and a new one is shared.
+    With `private=None`, a live record keeps its flag, and a new one gets the site's default.
     """
     body = encode_json(PutDocumentRequest(text, metadata, private, chunks))
     call = create_write("PUT", _get_document_path(document_id), body)
@@ -208,10 +216,9 @@ def read_documents(session: Session, /, document_ids: Iterable[str]) -> Operatio
     documents: list[StoredDocument] = []
     batch: list[str] = []
     while batch := [*batch, *islice(remaining_ids, MAX_LOOKUP_IDS - len(batch))]:
-        call = create_write("POST", "/v1/document-reads", encode_json(IdListRequest(batch)))
-        response = yield from session.fetch_json(call, DocumentReadResponse)
-        documents += response.documents
-        batch = response.unread_ids
+        responses = yield from _send_ids(session, "/v1/document-reads", batch, DocumentReadResponse)
+        documents += [each for response in responses for each in response.documents]
+        batch = [each for response in responses for each in response.unread_ids]
     return documents
 
 
@@ -235,10 +242,18 @@ def _find_ids(
     remaining_ids = iter(document_ids)
     stored_ids: list[str] = []
     while batch := list(islice(remaining_ids, MAX_LOOKUP_IDS)):
-        call = create_write("POST", path, encode_json(IdListRequest(batch)))
-        response: ChunkIdsResponse | PaddedIdsResponse = yield from session.fetch_json(call, response_type)
-        stored_ids += response.ids
+        responses: list[ChunkIdsResponse | PaddedIdsResponse] = yield from _send_ids(
+            session, path, batch, response_type
+        )
+        stored_ids += [each for response in responses for each in response.ids]
     return stored_ids
+
+
+def _send_ids(session: Session, path: str, ids: list[str], response_type: type[T]) -> Operation[list[T]]:
+    def send_part(part: list[str]) -> Operation[T]:
+        return session.fetch_json(create_write("POST", path, encode_json(IdListRequest(part))), response_type)
+
+    return send_in_parts(ids, send_part)
 
 
 def list_case_documents(
@@ -279,13 +294,16 @@ def delete_documents(
     """Delete many documents, with the guarantee of `delete_document`."""
     check_bulk_arguments(document_ids, batch_size)
     remaining_ids = iter(document_ids)
-    acknowledged = completed_count = 0
+    completed_count = 0
+
+    def delete_part(part: list[str]) -> Operation[None]:
+        nonlocal completed_count
+        yield from _send_deletion(session, DeletionRequest(part), completed_count)
+        completed_count += len(part)
+
     while batch := list(islice(remaining_ids, batch_size)):
-        acknowledged += (
-            yield from _send_deletion(session, DeletionRequest(batch), completed_count)
-        ).acknowledged
-        completed_count += len(batch)
-    return DeletionResponse(acknowledged)
+        yield from send_in_parts(batch, delete_part)
+    return DeletionResponse(completed_count)
 
 
 def delete_cases(
@@ -373,7 +391,10 @@ def _send_lines(
 ) -> Operation[BulkResponse]:
     acknowledged = 0
     errors: list[LineError] = []
-    for batch in split_batches(items, batch_size, pacer):
+    batches = split_batches(items, batch_size, pacer, lambda: session.max_body_bytes)
+    # The parts of a batch that a proxy has refused, the next one last.
+    pending_batches: list[Batch] = []
+    while batch := pending_batches.pop() if pending_batches else next(batches, None):
         response = BulkResponse(0, [])
         try:
             if any(batch.lines):
@@ -383,6 +404,11 @@ def _send_lines(
                 if pacer is not None and response.acknowledged:
                     pacer.record_success(batch.cost, time.monotonic() - start_time)
         except TenbridgeError as error:
+            if is_body_too_large(error):
+                if len(batch.lines) > 1:
+                    session.max_body_bytes = min(session.max_body_bytes, len(batch.encode_body()) // 2)
+                pending_batches += reversed(batch.reduce_size())
+                continue
             if pacer is not None:
                 pacer.record_failure()
             error.fields |= {"completed_count": batch.offset, "errors": to_builtins(errors)}
@@ -467,6 +493,8 @@ class Client(SyncDriver):
     put_document = create_sync_method(put_document)
     get_document = create_sync_method(get_document)
     read_documents = create_sync_method(read_documents)
+    list_documents = create_sync_method(listing.list_documents)
+    iterate_documents = listing.iterate_documents
     find_chunk_ids = create_sync_method(find_chunk_ids)
     find_padded_ids = create_sync_method(find_padded_ids)
     list_case_documents = create_sync_method(list_case_documents)
@@ -510,6 +538,8 @@ class AsyncClient(AsyncDriver):
     put_document = create_async_method(put_document)
     get_document = create_async_method(get_document)
     read_documents = create_async_method(read_documents)
+    list_documents = create_async_method(listing.list_documents)
+    iterate_documents = listing.iterate_documents_async
     find_chunk_ids = create_async_method(find_chunk_ids)
     find_padded_ids = create_async_method(find_padded_ids)
     list_case_documents = create_async_method(list_case_documents)

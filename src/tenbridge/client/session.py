@@ -28,6 +28,7 @@ from tenbridge.errors import (
     UnexpectedResponseError,
     UnreachableError,
 )
+from tenbridge.limits import MAX_BODY_BYTES
 
 logger = logging.getLogger(__name__)
 
@@ -142,6 +143,8 @@ class Session:
         self.min_version: int | None = None
         self._version_lock = ProcessLocal(threading.Lock)
         self.document_pacer = BatchPacer()
+        # Falls when a proxy refuses a batch for its size.
+        self.max_body_bytes = MAX_BODY_BYTES
         self._urls = [_check_url(url) for url in urls]
         self._order = ServerOrder(len(self._urls))
         self._hedger = ProcessLocal(partial(SearchHedger, self._order))

@@ -9,6 +9,7 @@ from aiohttp import web
 from tenbridge.errors import NotFoundError
 from tenbridge.gateway.parsing import decode_path_id, parse_document_body
 from tenbridge.gateway.routes.id_lists import parse_deletion
+from tenbridge.gateway.routes.listing import create_listing_route
 from tenbridge.gateway.routes.lookups import LookupRoutes
 from tenbridge.gateway.writes.bodies import Budget, WriteAdmission, WriteRequest
 from tenbridge.gateway.writes.writer import DocumentWriter
@@ -106,6 +107,7 @@ class DocumentRoutes:
                 ("analyst", "loader"),
                 response_type=DocumentResponse,
             ),
+            create_listing_route(self._site),
             *LookupRoutes(self._site, self._admission).list_routes(),
         ]
 

@@ -13,6 +13,8 @@ from tenbridge.loading.extraction.checks import join_parts, open_office_archive
 from tenbridge.loading.extraction.messages import UnreadableFileError
 from tenbridge.loading.options import InputFormat
 
+# The code of libxml2.
+_XML_ERR_NO_MEMORY = 2
 _FURTHER_PARTS = (
     RELATIONSHIP_TYPE.FOOTNOTES,
     RELATIONSHIP_TYPE.ENDNOTES,
@@ -39,7 +41,12 @@ _ROW, _CELL = qn("w:tr"), qn("w:tc")
 
 def read_docx(content: bytes) -> str:
     open_office_archive(content, InputFormat.DOCX)
-    main_part = docx.Document(io.BytesIO(content)).part
+    try:
+        main_part = docx.Document(io.BytesIO(content)).part
+    except SyntaxError as error:
+        if getattr(error, "code", None) == _XML_ERR_NO_MEMORY:
+            raise MemoryError from error
+        raise
     elements = [main_part.element] + [
         parse_xml(relationship.target_part.blob)
         for part_type in _FURTHER_PARTS

@@ -8,7 +8,9 @@ import asyncio
 import msgspec
 
 from tenbridge.errors import OverloadedError
+from tenbridge.node.documents.listing import list_records
 from tenbridge.node.state.shards import LocalShards
+from tenbridge.protocol.listing import LIST_RECORDS
 from tenbridge.protocol.load_lookups import (
     COUNT_PRIVATE_DOCUMENTS,
     LIST_FILE_DOCUMENTS,
@@ -31,6 +33,7 @@ class LoadLookupService:
     def __init__(self, network: Network, shards: LocalShards) -> None:
         self._shards = shards
         network.register(COUNT_PRIVATE_DOCUMENTS, self._count_private_documents)
+        network.register(LIST_RECORDS, lambda _, request: list_records(shards, request))
         network.register(LIST_FILE_DOCUMENTS, self._list_file_documents)
 
     async def _count_private_documents(self, caller: Identity, shard: int) -> int:

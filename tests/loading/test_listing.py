@@ -1,0 +1,104 @@
+"""Listing a site's records, and loading a directory of case files into it."""
+
+import asyncio
+import json
+
+import pytest
+
+from tenbridge import AsyncClient
+from tenbridge.errors import ConflictError, InvalidRequestError
+from tests.loading.office_files import create_docx, create_email, create_pdf, create_xlsx
+from tests.loading.support import write_file
+from tests.support.commands import run_command, run_json_command
+
+
+@pytest.fixture
+def client(client):
+    client.delete_documents([each.id for each in client.iterate_documents()])
+    assert client.list_documents().next_cursor is None
+    return client
+
+
+def put_notes(client, count):
+    ids = [f"note/é {index}" for index in range(count)]
+    client.put_documents({"id": each, "text": "cash", "private": each.endswith("7")} for each in ids)
+    return ids
+
+
+@pytest.mark.parametrize("limit", [1, 7, 1_200, 10_000])
+def test_pages_are_full_and_list_each_record_once(client, limit):
+    ids = put_notes(client, 1_198 if limit > 1 else 10)
+    client.put_document("long", chunks=["first", "second"])
+    client.put_documents(
+        [{"id": "INV#2", "text": "invoice"}, {"id": "old#2", "text": "part", "is_chunk": True}]
+    )
+    pages = [client.list_documents(limit=limit)]
+    while pages[-1].next_cursor is not None:
+        assert len(pages[-1].documents) == limit
+        pages.append(client.list_documents(pages[-1].next_cursor, limit))
+    documents = [each for page in pages for each in page.documents]
+    assert pages[-1].documents
+    assert sorted(each.id for each in documents) == sorted([*ids, "long", "INV#2"])
+    stored = {
+        each.id: (each.revision, each.private)
+        for each in client.read_documents(each.id for each in documents)
+    }
+    assert {each.id: (each.revision, each.private) for each in documents} == stored
+
+
+def test_writes_between_pages_hide_no_record(client):
+    ids = put_notes(client, 100)
+    page = client.list_documents(limit=30)
+    revisions = {each.id: each.revision for each in page.documents}
+    deleted_id = min(set(ids) - revisions.keys())
+    put_notes(client, 100)
+    client.delete_document(deleted_id)
+    for each in client.list_documents(page.next_cursor).documents:
+        assert each.revision > revisions.get(each.id, 0)
+        revisions[each.id] = each.revision
+    assert revisions.keys() == set(ids) - {deleted_id}
+
+
+def test_invalid_or_outdated_cursor_is_refused(client):
+    for options in ({"cursor": "x"}, {"cursor": "2-0-0"}, {"limit": 0}, {"limit": 10_001}):
+        with pytest.raises(InvalidRequestError):
+            client.list_documents(**options)
+    with pytest.raises(ConflictError, match="has lost data"):
+        client.list_documents("0-17-0")
+
+
+def test_every_interface_lists_the_same_records(cluster, client):
+    ids = put_notes(client, 20)
+    client.put_document("two\nlines", "cash")
+    access, options = cluster.state.get_site("site-00"), ("--directory", cluster.directory)
+
+    async def list_documents():
+        async with AsyncClient(access.gateway_urls, access.tokens["loader"], cluster.state.ca_file) as loader:
+            return [each async for each in loader.iterate_documents()]
+
+    documents = list(client.iterate_documents())
+    assert asyncio.run(list_documents()) == documents
+    assert sorted(run_command("list", *options).stdout.splitlines()) == sorted([*ids, "two\\u000alines"])
+    assert list(map(json.loads, run_command("list", "--json", *options).stdout.splitlines())) == [
+        {"id": each.id, "revision": each.revision, "private": each.private} for each in documents
+    ]
+
+
+def test_case_files_load_with_opaque_ids(cluster, client, tmp_path):
+    client.put_document("Rossi/report", "An unrelated row")
+    files = {
+        "Rossi/report.pdf": create_pdf("Account 4471882903"),
+        "Rossi/report.txt.docx": create_docx("Account 4471882903"),
+        "private=true/Rossi.eml": bytes(create_email("Account 4471882903", cte="base64")),
+        "rows.xlsx": create_xlsx([["id", "text"], ["row-1", "Account 4471882903"]]),
+        "locked.pdf": create_pdf("Secret", password="user"),
+    }
+    for name, content in files.items():
+        write_file(tmp_path / name, content)
+    for _ in range(2):
+        report = run_json_command("load", tmp_path, "--directory", cluster.directory, expected_exit_code=1)
+        assert report["acknowledged"] == 4 and "is encrypted" in report["errors"][0]["detail"]
+    hits = cluster.create_client().search("4471882903", timeout_ms=30_000).identifier_hits
+    assert {hit.metadata.get("source_path", hit.id) for hit in hits} == {*list(files)[:3], "row-1"}
+    assert not any("Rossi" in hit.id for hit in hits)
+    assert sorted(each.private for each in client.iterate_documents()) == [False] * 4 + [True]
