@@ -83,6 +83,12 @@ class ConflictError(TenbridgeError):
     http_status = 409
 
 
+class CursorExpiredError(ConflictError):
+    """The model version of a search's earlier pages is no longer active. Start again without the cursor."""
+
+    code = "cursor_expired"
+
+
 class CorruptionError(TenbridgeError):
     """Stored or transferred data failed an integrity check."""
 

@@ -36,7 +36,7 @@ DIGEST_FILE = "released.sha256"
 UNSHARED_MODULES = tuple(
     f"tenbridge.{name}."
     for name in """
-    __main__ _native cli client cluster config encoder fanout index integrations loading terms web
+    __main__ _native cli client cluster config encoder fanout index integrations loading screening terms web
     coordinator.__main__ coordinator.round_driver replication.replica rollout.state security.oidc
     gateway.__main__ gateway.parsing gateway.processes gateway.search
     node.__main__ node.builds node.search node.worker

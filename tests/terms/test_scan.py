@@ -15,7 +15,7 @@ from tenbridge.protocol.documents import Document
 from tenbridge.protocol.search import QueryBatch, SearchOptions
 from tenbridge.storage.cases import get_case_id
 from tenbridge.terms import matching, scan
-from tenbridge.terms.conditions import exclude_case
+from tenbridge.terms.conditions import encode_proven_case_ranges, exclude_cases
 from tenbridge.terms.filters import create_selection
 from tests.index.support import create_vectors
 from tests.search.support import run_steps
@@ -120,7 +120,9 @@ def test_exclusion_of_large_cases_keeps_their_best_rows(search, monkeypatch, rea
 def test_case_with_an_ambiguous_key_is_excluded(tmp_path, case_id):
     shard = TermShard(tmp_path)
     shard.put_text("", {"case_id": case_id})
-    assert not exclude_case(shard.terms.get_view(), shard.rows, str(case_id)).live_count
+    assert not exclude_cases(
+        shard.terms.get_view(), shard.rows, encode_proven_case_ranges([str(case_id)])
+    ).live_count
 
 
 def test_exclusion_of_a_case_keeps_the_rows_of_all_other_cases(tmp_path):
@@ -132,7 +134,7 @@ def test_exclusion_of_a_case_keeps_the_rows_of_all_other_cases(tmp_path):
         shard.put_text("", metadata, str(row))
         case_ids.append(get_case_id(msgspec.json.encode(metadata)))
     for case_id in filter(None, case_ids):
-        rows = exclude_case(shard.terms.get_view(), shard.rows, case_id)
+        rows = exclude_cases(shard.terms.get_view(), shard.rows, encode_proven_case_ranges([case_id]))
         remaining_ids = [case_ids[row] for row in rows.find_live_rows()]
         assert len(remaining_ids) == rows.live_count
         assert rows.live_count - remaining_ids.count(case_id) == len(case_ids) - case_ids.count(case_id)

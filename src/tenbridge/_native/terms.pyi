@@ -57,11 +57,21 @@ def select_phrase_rows(
 ) -> tuple[bytes, int] | None:
     """Like `select_rows`, for the rows whose text contains `term`, and a few others."""
 
+def select_name_rows(
+    segments: tuple[memoryview, ...], names: bytes, mask: NDArray[np.uint8], row_count: int, /
+) -> tuple[bytes, int] | None:
+    """Like `select_rows`, for the rows whose text has the words of one of `names`, in any position."""
+
 def probe_segments(segments: tuple[memoryview, ...], ranges: bytes, visible_fields: bytes | None, /) -> bytes:
     """Return one byte per segment: 1 if a row, live or dead, has a key in `ranges`, else 0."""
 
 def probe_ranges(
-    segments: tuple[memoryview, ...], ranges: bytes, mask: NDArray[np.uint8], row_count: int, /
+    segments: tuple[memoryview, ...],
+    ranges: bytes,
+    mask: NDArray[np.uint8],
+    row_count: int,
+    visible_fields: bytes | None = None,
+    /,
 ) -> bytes:
     """Return one byte per range: 1 if a row that is set in `mask` has a key in that range, else 0."""
 
@@ -76,6 +86,12 @@ def find_identifiers(query: str, table: tuple[bytes, bytes, bytes], is_possible:
 
 def hash_term(term: str, table: tuple[bytes, bytes, bytes], is_possible: bool, /) -> bytes: ...
 def match_terms(text: str, table: tuple[bytes, bytes, bytes], terms: bytes, /) -> bytes: ...
+def encode_names(names: tuple[bytes, ...], table: tuple[bytes, bytes, bytes], /) -> bytes:
+    """Return the table of `terms_source/names.h`. A ValueError's text is the index of an invalid name."""
+
+def match_names(text: str, table: tuple[bytes, bytes, bytes], names: bytes, /) -> bytes | None:
+    """Return each name's best `NameMatch`, or None if deciding that takes too many steps."""
+
 def encode_key_ranges(metadata: bytes, table: tuple[bytes, bytes, bytes], /) -> bytes:
     """Return (field, low, high) for each key by which a filter finds `metadata`, in order."""
 

@@ -1,9 +1,19 @@
-"""Lists that a command reads from a file."""
+"""What commands read from files."""
 
+import io
 import sys
 from pathlib import Path
 
+import typer
+
 from tenbridge.errors import InvalidRequestError
+
+
+def check_encoding(encoding: str) -> None:
+    try:
+        io.TextIOWrapper(io.BytesIO(), encoding)
+    except LookupError as error:
+        raise typer.BadParameter(f"{encoding!r} is not a text encoding", param_hint="--encoding") from error
 
 
 def read_lines(path: Path) -> list[str]:

@@ -1,7 +1,6 @@
 """`tenbridge load`: validates exported files, and then sends them to a gateway."""
 
 import dataclasses
-import io
 import sys
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, nullcontext
@@ -13,6 +12,7 @@ import typer
 from typer import Option
 
 from tenbridge.cli.connection import Connection, JsonFlag, add_connection_options
+from tenbridge.cli.input import check_encoding
 from tenbridge.cli.output import create_console, print_diagnostic, print_json, print_text
 from tenbridge.loading.options import (
     MAX_CHUNK_SIZE,
@@ -218,10 +218,7 @@ def _select_column(columns: list[str] | None, option: str) -> str | None:
 
 
 def _check_arguments(paths: list[Path], encoding: str, report_path: Path | None) -> None:
-    try:
-        io.TextIOWrapper(io.BytesIO(), encoding)
-    except LookupError as error:
-        raise typer.BadParameter(f"{encoding!r} is not a text encoding", param_hint="--encoding") from error
+    check_encoding(encoding)
     if report_path and any(report_path.resolve().is_relative_to(path.resolve()) for path in paths):
         raise typer.BadParameter(f"{report_path} is part of the input", param_hint="--rejects")
 

@@ -1,16 +1,20 @@
 """Commands that search."""
 
 from collections import Counter
+from collections.abc import Callable, Iterable
 from enum import StrEnum
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any
 
 import typer
+from msgspec.structs import replace
 
+from tenbridge.cli import screen
 from tenbridge.cli.connection import Connection, JsonFlag, add_connection_options
 from tenbridge.cli.input import read_lines
 from tenbridge.cli.output import print_diagnostic, print_json, print_table, print_text
-from tenbridge.cli.search_options import parse_filter
+from tenbridge.cli.search_export import print_csv
+from tenbridge.cli.search_options import SitesOption, parse_filter
 from tenbridge.errors import InsufficientCoverageError
 from tenbridge.limits import MAX_K
 from tenbridge.terms.syntax import find_quoted_phrases, remove_quotes
@@ -19,7 +23,11 @@ if TYPE_CHECKING:
     from tenbridge.protocol.api import Hit, SearchResponse, SearchTrace
 
 app = typer.Typer()
+app.add_typer(screen.app)
 
+# Ranks the holders of --identifier. The identifiers themselves would list each hit twice.
+_SUBJECT_QUERY = "identifier"
+_ALL_TIMEOUT_MS = 10_000
 _EXCERPT_LENGTH = 60
 _MATCHES_LENGTH = 32
 _IDENTIFIER_SCOPE = (
@@ -42,8 +50,10 @@ TermsOption = Annotated[
 FilterOption = Annotated[
     list[str] | None, typer.Option("--filter", help="FIELD=VALUE, or a bound such as 'opened>=2024-01-01'.")
 ]
-SitesOption = Annotated[list[str] | None, typer.Option("--only-site", help="Search only these sites.")]
 GroupFlag = Annotated[bool, typer.Option("--group-by-case", help="Show only the best hit of each case.")]
+ExcludeOption = Annotated[
+    list[str] | None, typer.Option("--exclude", help="A word or phrase that no hit contains.")
+]
 IgnoreQuotesFlag = Annotated[
     bool, typer.Option("--ignore-quotes", help="Do not require quoted phrases, as for a pasted text.")
 ]
@@ -54,15 +64,22 @@ IgnoreQuotesFlag = Annotated[
 def search_documents(
     connection: Connection,
     query: Annotated[
-        list[str], typer.Argument(help='The query text. Every hit contains its "quoted phrases".')
-    ],
-    k: Annotated[int, typer.Option("-k", "--k", help="Number of hits.")] = 10,
+        list[str] | None, typer.Argument(help='The query text. Every hit contains its "quoted phrases".')
+    ] = None,
+    k: Annotated[int | None, typer.Option("-k", "--k", help="Number of hits. Default: 10.")] = None,
+    lists_all: Annotated[bool, typer.Option("--all", help="List every hit, in pages of k or 1000.")] = False,
+    cursor: Annotated[str | None, typer.Option(help="Continue after the next_cursor of --json.")] = None,
     min_coverage: Annotated[float | None, typer.Option(help="Raise the share of sites required.")] = None,
     min_version: Annotated[int | None, typer.Option(help="Refuse older model versions.")] = None,
     timeout_ms: Annotated[float | None, typer.Option(help="The search's deadline.")] = None,
     exact: Annotated[bool, typer.Option("--exact", help="Scan every vector.")] = False,
     purpose: Annotated[str | None, typer.Option(help="The reason for the search.")] = None,
     terms: TermsOption = None,
+    exclude_terms: ExcludeOption = None,
+    names: Annotated[
+        list[str] | None, typer.Option("--name", help="Every hit holds one of these names or identifiers.")
+    ] = None,
+    identifiers: Annotated[list[str] | None, typer.Option("--identifier", help="See --name.")] = None,
     conditions: FilterOption = None,
     sites: SitesOption = None,
     group_by_case: GroupFlag = False,
@@ -70,31 +87,82 @@ def search_documents(
     ranking: RankingOption = None,
     trace: Annotated[bool, typer.Option("--trace", help="Show the time of each stage and site.")] = False,
     as_json: JsonFlag = False,
+    as_csv: Annotated[bool, typer.Option("--csv", help="Print the hits as CSV.")] = False,
 ) -> None:
-    """Search all sites."""
-    text = " ".join(map(remove_quotes, query) if ignore_quotes else query)
-    with connection.open_gateway("analyst") as client:
-        try:
-            response = client.search(
-                text,
-                k,
-                min_coverage=min_coverage,
-                min_version=min_version,
-                timeout_ms=timeout_ms,
-                exact=exact,
-                trace=trace,
-                ranking=ranking.value if ranking else None,
-                purpose=purpose,
-                terms=[*(terms or ()), *find_quoted_phrases(text)] or None,
-                filter=parse_filter(conditions or (), sites or ()) or None,
-                group_by="case_id" if group_by_case else None,
-            )
-        except InsufficientCoverageError as error:
-            raise InsufficientCoverageError(_describe_error(str(error), error.fields)) from error
+    """Search all sites. With --all, the exit status is 1 if the list is incomplete."""
+    from tenbridge.client.paging import search_pages
+
+    if as_json and as_csv:
+        raise typer.BadParameter("it contradicts --json", param_hint="--csv")
+    if not (query or names or identifiers):
+        raise typer.BadParameter("pass a query, --name or --identifier", param_hint="QUERY")
+    text = " ".join(map(remove_quotes, query) if query and ignore_quotes else query or ())
+    text = text if query else " ".join(map(remove_quotes, names or ())) or _SUBJECT_QUERY
+    options: dict[str, Any] = {
+        "min_coverage": min_coverage,
+        "min_version": min_version,
+        "timeout_ms": timeout_ms or (_ALL_TIMEOUT_MS if lists_all and not exact else timeout_ms),
+        "exact": exact,
+        "trace": trace,
+        "ranking": ranking.value if ranking else None,
+        "purpose": purpose,
+        "terms": [*(terms or ()), *find_quoted_phrases(text)] or None,
+        "exclude_terms": exclude_terms,
+        "names": names,
+        "identifiers": identifiers,
+        "filter": parse_filter(conditions or (), sites or ()) or None,
+        "group_by": "case_id" if group_by_case else None,
+        "cursor": cursor,
+    }
+    pages: list[SearchResponse] = []
+    try:
+        with connection.open_gateway("analyst") as client:
+            if lists_all:
+                for page in search_pages(client, text, MAX_K if k is None else k, **options):
+                    pages.append(page)
+            else:
+                pages.append(client.search(text, 10 if k is None else k, **options))
+    except InsufficientCoverageError as error:
+        raise InsufficientCoverageError(_describe_error(str(error), error.fields)) from error
+    finally:
+        if pages:
+            is_restricted = bool(conditions or options["terms"] or exclude_terms or names or identifiers)
+            _print_result(_join_pages(pages), as_json, as_csv, is_restricted)
+    if lists_all and (pages[-1].missing_sites or pages[-1].withheld_sites):
+        print_diagnostic("error: the list lacks the hits of a site that was not searched")
+        raise typer.Exit(1)
+
+
+def _join_pages(pages: "list[SearchResponse]") -> "SearchResponse":
+    """A site that was missing from an earlier page has its hits on a later one, so they are sorted again."""
+
+    def join_hits(lists: "Iterable[list[Hit] | None]") -> "list[Hit]":
+        hits = [hit for each in lists for hit in each or ()]
+        return sorted(hits, key=lambda hit: (-hit.score, hit.site, hit.id))
+
+    last = pages[-1]
+    return replace(
+        last,
+        hits=join_hits(page.hits for page in pages),
+        identifier_hits=None
+        if last.identifier_hits is None
+        else join_hits(page.identifier_hits for page in pages),
+        notices=list(dict.fromkeys(notice for page in pages for notice in page.notices)),
+        took_ms=sum(page.took_ms for page in pages),
+    )
+
+
+def _print_result(response: "SearchResponse", as_json: bool, as_csv: bool, is_restricted: bool) -> None:
     if as_json:
         print_json(response)
+        return
+    if as_csv:
+        print_csv(response)
+        _print_coverage(response, print_diagnostic)
     else:
-        print_search_response(response, bool(conditions or terms or find_quoted_phrases(text)))
+        print_search_response(response, is_restricted)
+    if is_restricted and response.next_cursor is not None:
+        (print_diagnostic if as_csv else print_text)("More documents may match. --all lists them.")
 
 
 @app.command("search-batch")
@@ -107,6 +175,7 @@ def search_batch(
     timeout_ms: Annotated[float | None, typer.Option(help="Each search's deadline.")] = None,
     purpose: Annotated[str | None, typer.Option(help="The reason for the searches.")] = None,
     terms: TermsOption = None,
+    exclude_terms: ExcludeOption = None,
     conditions: FilterOption = None,
     sites: SitesOption = None,
     group_by_case: GroupFlag = False,
@@ -126,6 +195,7 @@ def search_batch(
             timeout_ms=timeout_ms,
             ranking=ranking.value if ranking else None,
             purpose=purpose,
+            exclude_terms=exclude_terms,
             filter=parse_filter(conditions or (), sites or ()),
             group_by="case_id" if group_by_case else None,
         )
@@ -136,7 +206,7 @@ def search_batch(
             print_text(f"\nQuery: {query}")
             if result.response is not None:
                 print_search_response(
-                    result.response, bool(conditions or terms or find_quoted_phrases(query))
+                    result.response, bool(conditions or terms or exclude_terms or find_quoted_phrases(query))
                 )
             elif (error := result.error) is not None:
                 print_text(f"FAILED ({error.code}): {_describe_error(error.detail, error.fields)}")
@@ -177,20 +247,24 @@ def print_search_response(response: "SearchResponse", is_restricted: bool = Fals
         print_text(_IDENTIFIER_SCOPE)
         if is_restricted:
             print_text("Only documents that match the filters and terms were searched.")
+    _print_coverage(response, print_text)
+    if response.trace is not None:
+        _print_trace(response.trace)
+
+
+def _print_coverage(response: "SearchResponse", print_line: Callable[[str], None]) -> None:
     coverage = response.coverage
     unsearched_sites = {missing.site for missing in response.missing_sites}.union(response.withheld_sites)
-    print_text(
+    print_line(
         f"Model version {response.model_version}, {coverage.site_count - len(unsearched_sites)} of "
         f"{coverage.site_count} sites searched, {response.took_ms:.0f} ms."
     )
     for missing in response.missing_sites:
-        print_text(f"NOT SEARCHED: {missing.site} ({missing.reason})")
+        print_line(f"NOT SEARCHED: {missing.site} ({missing.reason})")
     for site in response.withheld_sites:
-        print_text(f"NOT SEARCHED: {site} (it does not release a field of the filter)")
+        print_line(f"NOT SEARCHED: {site} (it does not release a field of the filter)")
     for notice in response.notices:
-        print_text(f"NOTICE: {notice.detail}")
-    if response.trace is not None:
-        _print_trace(response.trace)
+        print_line(f"NOTICE: {notice.detail}")
 
 
 def _describe_error(detail: str, fields: dict[str, Any]) -> str:
@@ -231,6 +305,9 @@ def _print_hits(hits: "list[Hit]") -> None:
 
 
 def _describe_matches(hit: "Hit") -> str | None:
+    names = [f"{name} ({kind})" for name, kind in (hit.matched_names or {}).items()]
+    if subjects := [*names, *(hit.matched_identifiers or ())]:
+        return "; ".join(subjects)
     return (
         "(withheld)"
         if hit.matched_terms is None

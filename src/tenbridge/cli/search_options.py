@@ -2,13 +2,16 @@
 
 import re
 from collections.abc import Iterable, Sequence
-from typing import Any
+from typing import Annotated, Any
 
 import msgspec
+import typer
 
 from tenbridge.cli.output import print_diagnostic
 from tenbridge.errors import InvalidRequestError
 from tenbridge.loading.options import normalize_name
+
+SitesOption = Annotated[list[str] | None, typer.Option("--only-site", help="Search only these sites.")]
 
 _AMBIGUOUS_NUMBER = re.compile(r"-?[1-9]\d{0,2}\.\d{3}", re.ASCII)
 _WHOLE_DECIMAL = re.compile(r"^(-?\d+)\.0+$", re.ASCII)

@@ -93,11 +93,17 @@ def search(
     group_by: Literal["case_id"] | None = None,
     trace: bool = False,
     ranking: Ranking | None = None,
+    exclude_terms: Iterable[str] | None = None,
+    names: Iterable[str] | None = None,
+    identifiers: Iterable[str] | None = None,
+    cursor: str | None = None,
 ) -> Operation[SearchResponse]:
     """Return the top `k` of all sites, under a version no older than any that this client has seen.
 
     Check `missing_sites`: those sites were not searched. Too many raise InsufficientCoverageError.
-    Every hit contains all `terms` and matches `filter`, such as `{"amount": {"gte": 9000}}`.
+    Every hit contains all `terms` and matches `filter`, such as `{"amount": {"gte": 9000}}`. It contains
+    none of `exclude_terms`, and holds one of `names` or `identifiers`, if those are given.
+    For the next page, repeat the call with the response's `next_cursor`, until that is None.
     """
     request = SearchRequest(
         query,
@@ -112,6 +118,10 @@ def search(
         group_by=group_by,
         trace=trace,
         ranking=ranking,
+        exclude_terms=None if exclude_terms is None else _list_terms(exclude_terms),
+        names=None if names is None else _list_terms(names),
+        identifiers=None if identifiers is None else _list_terms(identifiers),
+        cursor=cursor,
     )
     timeout_s = _compute_timeout(session, request)
     # Another thread or task can receive a newer version while this response is in transit.
@@ -143,13 +153,16 @@ def search_batch(
 
 def merge_search_options(shared: Mapping[str, Any], own: Mapping[str, Any]) -> dict[str, Any]:
     """`own` overrides `shared`, but adds to its terms and filter, which may keep a query from sites."""
-    if isinstance(shared.get("terms"), Iterator):
-        raise InvalidRequestError("the shared terms are an iterator, which serves one search; pass a list")
     options = {**shared, **own}
     if shared.get("filter"):
         options["filter"] = {**shared["filter"], **(own.get("filter") or {})}
-    if shared.get("terms"):
-        options["terms"] = _list_terms(shared["terms"]) + _list_terms(own.get("terms") or ())
+    for name in ("terms", "exclude_terms"):
+        if isinstance(shared.get(name), Iterator):
+            raise InvalidRequestError(
+                f"the shared {name} are an iterator, which serves one search; pass a list"
+            )
+        if shared.get(name):
+            options[name] = _list_terms(shared[name]) + _list_terms(own.get(name) or ())
     return options
 
 

@@ -84,6 +84,8 @@ class LoadOptions:
     resume: bool = False
     batch_size: int = 2_000
     concurrency: int = 4
+    # The command's options that name columns, for messages.
+    column_options: str = "--id, --text and --case-id"
 
     @cached_property
     def id_name(self) -> str:

@@ -1,4 +1,4 @@
-"""The CSV report of rejected rows."""
+"""The CSV report of rejected rows, and the cells of any CSV file that a spreadsheet may open."""
 
 import csv
 import re
@@ -8,10 +8,12 @@ import msgspec
 
 from tenbridge.loading.rows import Rejection
 
-# A spreadsheet runs a cell that starts like a formula, and removes the leading zeros of a number.
-_UNSAFE_START = re.compile(r"^(?=[\s=+\-@\d\uff1d\uff0b\uff0d\uff20])")
-# A spreadsheet that expects another delimiter starts a cell within the text.
-_UNSAFE_CONTINUATION = re.compile(r'(?<=[;,])(?=[ "]*[=+\-@])')
+# A spreadsheet runs a cell that starts like a formula. If it expects another delimiter, it also starts cells
+# within the text. `gateway/console/export.js` has the same patterns.
+_FORMULA_START = re.compile(r'^(?=[\s=+\-@\uff1d\uff0b\uff0d\uff20])|(?<=[;,\t\n])(?=[ "]*[=+\-@])')
+# It would drop the zeros, round the digits, or read a date. A short integer keeps its spelling.
+_ALTERED_NUMBER = re.compile(r"(?!(?:0|[1-9]\d{0,10})$)\d[\d\s.,:/%eE+-]*")
+_APOSTROPHE = "'"
 _CONTROL_CHARACTERS = re.compile(r"[\x00-\x1f\x7f-\x9f]")
 
 
@@ -30,4 +32,10 @@ class RejectionReport:
 def escape_cell(text: str) -> str:
     """Insert an apostrophe wherever a spreadsheet could read a formula or a number."""
     text = _CONTROL_CHARACTERS.sub(lambda match: f"\\u{ord(match[0]):04x}", text)
-    return _UNSAFE_CONTINUATION.sub("'", _UNSAFE_START.sub("'", text))
+    return f"'{escape_text(text).removeprefix(_APOSTROPHE)}" if text[:1].isdecimal() else escape_text(text)
+
+
+def escape_text(text: str) -> str:
+    """Like `escape_cell`, but keep line breaks, and the texts that a spreadsheet shows unchanged."""
+    text = _FORMULA_START.sub(_APOSTROPHE, text.replace("\r\n", "\n").replace("\r", "\n"))
+    return _APOSTROPHE + text if _ALTERED_NUMBER.fullmatch(text) else text

@@ -73,7 +73,7 @@ def check_columns(file: InputFile, line: int, columns: list[str], options: LoadO
             file.name,
             line,
             f"no column is named {' or '.join(map(repr, missing_columns))}; the columns are {present}. "
-            "Select columns with --id, --text and --case-id",
+            f"Select columns with {options.column_options}",
         )
     seen_columns = set()
     for name in filter(None, columns):

@@ -15,6 +15,7 @@ from tenbridge.limits import (
     MAX_K,
     MAX_LOOKUP_IDS,
     MAX_RECORD_CHUNKS,
+    MAX_SUBJECTS,
     MAX_TIMEOUT_MS,
 )
 from tenbridge.protocol.documents import CaseDocument
@@ -25,6 +26,7 @@ MissingReason = Literal[
     "unreachable", "timeout", "incomplete", "version_not_ready", "overloaded", "refused", "incompatible"
 ]
 Ranking = Literal["hybrid", "dense"]
+NameMatchKind = Literal["exact", "variant", "fuzzy"]
 Chunks = Annotated[list[str], Meta(min_length=1, max_length=MAX_RECORD_CHUNKS)]
 CANCELLABLE_PATHS = ("/v1/documents", "/v1/training-pairs", "/v1/deletions")
 # What a search without `ranking` uses, unless the model version or the policy prevents it.
@@ -42,6 +44,9 @@ class SearchRequest(RequestBody, frozen=True):
     metadata field to a value, a list of values, or bounds such as `{"gte": 5, "lt": 9}`. With `group_by`, a
     case has only its best hit. Hybrid `ranking` adds BM25 to the inner product. A requested ranking is used
     or refused; without one, a search is hybrid where it can be.
+
+    No hit contains one of `exclude_terms`. With `names` or `identifiers`, every hit holds at least one of
+    them. `cursor` is the `next_cursor` of the same search's previous page.
     """
 
     query: str
@@ -56,13 +61,18 @@ class SearchRequest(RequestBody, frozen=True):
     group_by: Literal["case_id"] | None = None
     trace: bool = False
     ranking: Ranking | None = None
+    exclude_terms: list[str] | None = None
+    names: Annotated[list[str], Meta(max_length=MAX_SUBJECTS)] | None = None
+    identifiers: Annotated[list[str], Meta(max_length=MAX_SUBJECTS)] | None = None
+    cursor: str | None = None
 
 
 class Hit(Struct, frozen=True, omit_defaults=True, gc=False):
     """Only hits of the caller's own site carry `text`. `dense_score` is the inner product.
 
     `matched_terms` lists the query's scored words that the document contains, in any inflection. It is
-    absent if the owner withholds it.
+    absent if the owner withholds it. `matched_names` and `matched_identifiers` have those of the request's
+    `names` and `identifiers` that it holds, and `name_match` is the closest match of a name.
     """
 
     site: str
@@ -72,6 +82,9 @@ class Hit(Struct, frozen=True, omit_defaults=True, gc=False):
     text: str | None = None
     dense_score: float | None = None
     matched_terms: list[str] | None = None
+    name_match: NameMatchKind | None = None
+    matched_names: dict[str, NameMatchKind] | None = None
+    matched_identifiers: list[str] | None = None
 
 
 class Coverage(Struct, frozen=True, gc=False):
@@ -135,6 +148,7 @@ class SearchResponse(Struct, frozen=True, omit_defaults=True):
     `identifier_sites` lists every searched site that has such a document, whatever k is.
     `withheld_sites` have no hits because they do not release a field that the filter needs.
     `ranking` is dense if the request, the model version or the site's policy says so.
+    `next_cursor` continues both lists, and is null after the last page.
     """
 
     model_version: int
@@ -150,6 +164,8 @@ class SearchResponse(Struct, frozen=True, omit_defaults=True):
     notices: list[Notice] = []
     trace: SearchTrace | None = None
     ranking: Ranking | None = None
+    # Unlike a plain default, this one is encoded.
+    next_cursor: str | None = field(default_factory=lambda: None)
 
 
 class BatchSearchRequest(RequestBody, frozen=True):

@@ -7,7 +7,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
-from tenbridge.limits import MAX_FILTER_FIELDS, MAX_K, MAX_QUERY_BYTES, MAX_TERM_WORDS
+from tenbridge.limits import MAX_FILTER_FIELDS, MAX_K, MAX_QUERY_BYTES, MAX_SUBJECTS, MAX_TERM_WORDS
 from tenbridge.protocol.api import MissingReason
 from tenbridge.protocol.method import Caller, Empty, Method
 from tenbridge.protocol.versions import Signed
@@ -49,6 +49,13 @@ def count_identifiers(hashes: tuple[int, ...], possible_hashes: tuple[int, ...])
     return max(len(hashes), len(possible_hashes) // _POSSIBLE_HASHES_PER_IDENTIFIER)
 
 
+class ListedHits(Struct, frozen=True, array_like=True, gc=False, forbid_unknown_fields=True):
+    """A site's hits on earlier pages: hashes of `_native/id_hashes.pyi`, and each `Group` of a case."""
+
+    id_hashes: bytes = b""
+    cases: tuple[tuple[str, bool], ...] = ()
+
+
 class Selection(Struct, frozen=True, array_like=True, gc=False, forbid_unknown_fields=True):
     """The documents that may be hits: those that contain all `phrases` and match all `clauses`.
 
@@ -56,6 +63,9 @@ class Selection(Struct, frozen=True, array_like=True, gc=False, forbid_unknown_f
 
     `possible_phrases` and `possible_clauses` are empty, or hold the other readings of each phrase and clause,
     which never give a hit. A possible phrase includes the exact readings, and a possible clause does not.
+
+    No hit contains one of `excluded_phrases`. With `names` (`terms/names.py`) or `identifiers`, a hit holds
+    at least one of these *subjects*. `possible_identifiers` is empty, or has the other readings of each.
     """
 
     phrases: Annotated[tuple[_Hashes, ...], Meta(max_length=MAX_TERM_WORDS)] = ()
@@ -63,10 +73,29 @@ class Selection(Struct, frozen=True, array_like=True, gc=False, forbid_unknown_f
     group_by_case: bool = False
     possible_phrases: Annotated[tuple[_Hashes, ...], Meta(max_length=MAX_TERM_WORDS)] = ()
     possible_clauses: Annotated[tuple[bytes, ...], Meta(max_length=3 * MAX_FILTER_FIELDS)] = ()
+    excluded_phrases: Annotated[tuple[_Hashes, ...], Meta(max_length=MAX_TERM_WORDS)] = ()
+    names: bytes = b""
+    identifiers: Annotated[tuple[_Hashes, ...], Meta(max_length=MAX_SUBJECTS)] = ()
+    possible_identifiers: Annotated[tuple[_Hashes, ...], Meta(max_length=MAX_SUBJECTS)] = ()
+    listed_hits: ListedHits | None = None
+    listed_identifier_hits: ListedHits | None = None
+
+    @property
+    def has_subjects(self) -> bool:
+        return bool(self.names or self.identifiers)
+
+    @property
+    def needs_verification(self) -> bool:
+        """Whether the term index selects only candidates, which their documents decide."""
+        return bool(self.names) or not all(map(is_single_key, (*self.phrases, *self.excluded_phrases)))
 
     @property
     def needs_documents(self) -> bool:
-        return self.group_by_case or not all(map(is_single_key, (*self.phrases, *self.possible_phrases)))
+        return (
+            self.group_by_case
+            or self.needs_verification
+            or not all(map(is_single_key, self.possible_phrases))
+        )
 
 
 class SearchOptions(Struct, frozen=True, array_like=True, gc=False, forbid_unknown_fields=True):
@@ -142,6 +171,13 @@ class QueryBatch(Struct, frozen=True, array_like=True, gc=False, forbid_unknown_
         return tuple([limit * shard_count for limit in self.limits])
 
 
+class SubjectMatches(Struct, frozen=True, array_like=True, gc=False):
+    """Of a selection's subjects, each name's `NameMatch` in one hit, and the indexes of its identifiers."""
+
+    names: bytes = b""
+    identifiers: tuple[Annotated[int, Meta(ge=0)], ...] = ()
+
+
 class BatchHits(Struct, frozen=True, array_like=True, gc=False):
     """What some shards of one site hold for a batch.
 
@@ -157,8 +193,10 @@ class BatchHits(Struct, frozen=True, array_like=True, gc=False):
     until it is reopened.
 
     `has_possible_holders` says for each query whether a further document has one of its
-    `possible_identifiers`. `possible_conditions` has the indexes, among the selection's phrases and then its
-    clauses, of those that a document satisfies only in another reading.
+    `possible_identifiers`. `possible_conditions` has the indexes, among the selection's phrases, clauses and
+    identifiers, of those that a document satisfies only in another reading.
+
+    A scan `is_exhaustive` if it used no approximate index. `subject_matches` is keyed by the hits' ids.
     """
 
     block: bytes = b""
@@ -172,6 +210,8 @@ class BatchHits(Struct, frozen=True, array_like=True, gc=False):
     withholds_matched_terms: bool = False
     has_possible_holders: tuple[bool, ...] = ()
     possible_conditions: tuple[int, ...] = ()
+    is_exhaustive: bool = False
+    subject_matches: dict[str, SubjectMatches] | None = None
 
 
 class Tie(Struct, frozen=True, array_like=True, gc=False):

@@ -8,7 +8,7 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import replace
 from enum import IntFlag
 from functools import lru_cache
-from itertools import chain, compress, groupby, pairwise
+from itertools import accumulate, chain, compress, groupby, pairwise
 
 import msgspec
 import numpy as np
@@ -58,6 +58,11 @@ def encode_word_ranges(hashes: Iterable[int]) -> bytes:
 def encode_identifier_ranges(hashes: Iterable[int]) -> bytes:
     """Match rows with one of the identifier `hashes` in a metadata field that `select_rows` may read."""
     return b"".join([_pack_range((value >> 3 | 1) << 3, 0, _MAX_VALUE) for value in hashes])
+
+
+def encode_holder_ranges(hashes: Sequence[int]) -> bytes:
+    """Match rows with one of the identifier `hashes` in their text or visible metadata."""
+    return encode_word_ranges(hashes) + encode_identifier_ranges(hashes)
 
 
 def encode_value_ranges(field_name: str, values: Sequence[Scalar]) -> bytes:
@@ -151,7 +156,23 @@ def select_rows(
     """
     visible_fields = None if released_fields is None else _hash_field_names(released_fields)
     selection = native.select_rows(view.get_segments(), ranges, rows.liveness, rows.row_count, visible_fields)
-    return selection and _create_snapshot(rows, *selection)
+    return selection and create_snapshot(rows, *selection)
+
+
+def list_selecting_clauses(
+    view: TermView, rows: RowSnapshot, clauses: Sequence[bytes], released_fields: frozenset[str] | None
+) -> list[int]:
+    """Return the indexes of the `clauses` for which `select_rows` finds a row, from one native call."""
+    visible_fields = None if released_fields is None else _hash_field_names(released_fields)
+    flags = native.probe_ranges(
+        view.get_segments(), b"".join(clauses), rows.liveness, rows.row_count, visible_fields
+    )
+    bounds = accumulate([len(clause) // _RANGE.size for clause in clauses], initial=0)
+    return (
+        [index for index, each in enumerate(pairwise(bounds)) if 1 in flags[slice(*each)]]
+        if 1 in flags
+        else []
+    )
 
 
 def probe_shards(
@@ -171,7 +192,7 @@ def select_phrase_rows(view: TermView, rows: RowSnapshot, term: Sequence[int]) -
     selection = native.select_phrase_rows(
         view.get_segments(), array("Q", term).tobytes(), rows.liveness, rows.row_count
     )
-    return selection and _create_snapshot(rows, *selection)
+    return selection and create_snapshot(rows, *selection)
 
 
 def encode_case_ranges(case_ids: Iterable[str]) -> bytes:
@@ -183,17 +204,22 @@ def encode_case_ranges(case_ids: Iterable[str]) -> bytes:
     return encode_value_ranges(CASE_FIELD, values)
 
 
-def exclude_case(view: TermView, rows: RowSnapshot, case_id: str) -> RowSnapshot:
-    """Return `rows` without those whose keys prove that `get_case_id` returns `case_id`.
+def encode_proven_case_ranges(case_ids: Iterable[str]) -> bytes:
+    """Return the ranges for `exclude_cases`, whose keys prove that `get_case_id` returns one of `case_ids`.
 
     The keys cannot tell the spellings of a date apart, nor a large integer from a rounded float.
     """
     values: list[Scalar] = []
-    if _list_keys(CASE_FIELD, case_id)[0][0] & _KIND_MASK == _STRING_KIND:
-        values.append(case_id)
-    if _CANONICAL_INTEGER.fullmatch(case_id) and float(case_id) == int(case_id):
-        values.append(int(case_id))
-    if not values or (case_rows := select_rows(view, rows, encode_value_ranges(CASE_FIELD, values))) is None:
+    for case_id in case_ids:
+        if _list_keys(CASE_FIELD, case_id)[0][0] & _KIND_MASK == _STRING_KIND:
+            values.append(case_id)
+        if _CANONICAL_INTEGER.fullmatch(case_id) and float(case_id) == int(case_id):
+            values.append(int(case_id))
+    return encode_value_ranges(CASE_FIELD, values) if values else b""
+
+
+def exclude_cases(view: TermView, rows: RowSnapshot, case_ranges: bytes) -> RowSnapshot:
+    if not case_ranges or (case_rows := select_rows(view, rows, case_ranges)) is None:
         return rows
     array_field = _list_keys(CASE_FIELD, None)[0][0] & ~_KIND_MASK | _ARRAY_KIND
     liveness, live_count = rows.liveness.copy(), rows.live_count - case_rows.live_count
@@ -215,7 +241,7 @@ def encode_padded_case_ranges(case_ids: Sequence[str]) -> bytes:
     return encode_case_ranges({*case_ids, *stripped_ids}) + _pack_ranges(ranges)
 
 
-def _create_snapshot(rows: RowSnapshot, bitmap: bytes, count: int) -> RowSnapshot:
+def create_snapshot(rows: RowSnapshot, bitmap: bytes, count: int) -> RowSnapshot:
     return RowSnapshot(rows.row_count, count, np.frombuffer(bitmap, np.uint8), rows.id_offsets, rows.id_bytes)
 
 

@@ -1,4 +1,4 @@
-"""Turns a request's `terms`, `filter` and `group_by` into the selection that the sites receive."""
+"""Turns a request's conditions and `group_by` into the selection that the sites receive."""
 
 import re
 import reprlib
@@ -14,6 +14,7 @@ from tenbridge.errors import InvalidRequestError, LimitExceededError
 from tenbridge.limits import (
     MAX_FILTER_FIELDS,
     MAX_FILTER_VALUES,
+    MAX_NAMES_BYTES,
     MAX_QUERY_BYTES,
     MAX_TERM_WORDS,
 )
@@ -28,8 +29,15 @@ from tenbridge.terms.conditions import (
     encode_spelling_ranges,
     encode_value_ranges,
 )
+from tenbridge.terms.names import encode_names
 from tenbridge.terms.syntax import check_phrase_operators
-from tenbridge.terms.text import count_term_words, hash_possible_term, hash_term
+from tenbridge.terms.text import (
+    Identifiers,
+    count_term_words,
+    find_identifiers,
+    hash_possible_term,
+    hash_term,
+)
 
 SITE_KEY = "site"
 METADATA_PREFIX = "metadata."
@@ -59,10 +67,18 @@ def create_selection(request: SearchRequest) -> Selection | None:
     """Return None if every document is eligible. Raises InvalidRequestError."""
     conditions = list_conditions(request)
     clauses = tuple(_encode_condition(*condition) for condition in conditions)
-    phrases = _hash_terms(request.terms or [])
+    phrases = _hash_terms("terms", request.terms or [])
     check_phrase_operators(request.query, request.terms or [])
-    if not clauses and not phrases and request.group_by is None:
+    if not (
+        clauses
+        or phrases
+        or request.group_by
+        or request.exclude_terms
+        or request.names
+        or request.identifiers
+    ):
         return None
+    identifiers = _find_each_identifier(request.identifiers or [])
     possible_phrases = tuple(map(hash_possible_term, request.terms or []))
     return Selection(
         phrases,
@@ -70,6 +86,10 @@ def create_selection(request: SearchRequest) -> Selection | None:
         request.group_by is not None,
         possible_phrases if any(possible_phrases) else (),
         _encode_possible_clauses(conditions, clauses),
+        _hash_terms("exclude_terms", request.exclude_terms or []),
+        _encode_names(request.names) if request.names else b"",
+        tuple([each.hashes for each in identifiers]),
+        tuple([each.possible_hashes for each in identifiers]),
     )
 
 
@@ -121,15 +141,38 @@ def parse_scalar(text: str) -> Scalar:
     return text
 
 
-def _hash_terms(terms: list[str]) -> tuple[tuple[int, ...], ...]:
-    if (size := sum(len(term.encode()) + 1 for term in terms) - 1) > MAX_QUERY_BYTES:
-        raise LimitExceededError(f"terms has {size} bytes, above the limit of {MAX_QUERY_BYTES} bytes")
+def _check_size(field_name: str, size: int, max_bytes: int) -> None:
+    if size > max_bytes:
+        raise LimitExceededError(f"{field_name} has {size} bytes, above the limit of {max_bytes} bytes")
+
+
+def _encode_names(names: list[str]) -> bytes:
+    _check_size("names", len("".join(names).encode()), MAX_NAMES_BYTES)
+    return encode_names(names)
+
+
+def _find_each_identifier(texts: list[str]) -> list[Identifiers]:
+    _check_size("identifiers", len("".join(texts).encode()), MAX_QUERY_BYTES)
+    identifiers = list(map(find_identifiers, texts))
+    for index, each in enumerate(identifiers):
+        if not each.hashes:
+            raise InvalidRequestError(
+                f"identifiers[{index}]={reprlib.repr(texts[index])} is a date, or has fewer than six "
+                "characters or four digits; use terms for it"
+            )
+    return identifiers
+
+
+def _hash_terms(field_name: str, terms: list[str]) -> tuple[tuple[int, ...], ...]:
+    _check_size(field_name, sum(len(term.encode()) + 1 for term in terms) - 1, MAX_QUERY_BYTES)
     phrases = tuple(map(hash_term, terms))
     if () in phrases:
         index = phrases.index(())
-        raise InvalidRequestError(f"terms[{index}]={reprlib.repr(terms[index])} has no letter or digit")
+        raise InvalidRequestError(
+            f"{field_name}[{index}]={reprlib.repr(terms[index])} has no letter or digit"
+        )
     if (word_count := sum(map(count_term_words, phrases))) > MAX_TERM_WORDS:
-        raise LimitExceededError(f"terms has {word_count} words, above the limit of {MAX_TERM_WORDS}")
+        raise LimitExceededError(f"{field_name} has {word_count} words, above the limit of {MAX_TERM_WORDS}")
     return phrases
 
 

@@ -4,19 +4,17 @@ Everything here starts from the rows that the caller may see, and reads only the
 Generators yield wherever a scan may be suspended or stopped.
 """
 
-from collections.abc import Generator, Iterable, Iterator, Mapping, Sequence
-from dataclasses import replace
+from collections.abc import Iterable, Mapping, Sequence
 from itertools import zip_longest
-from typing import TypeVar
 
 import msgspec
 
-from tenbridge.index.bitmaps import count_set_bits
 from tenbridge.protocol.documents import Document
 from tenbridge.protocol.search import Selection, is_single_key
 from tenbridge.storage.document_store import DocumentReader
 from tenbridge.storage.rows import RowSnapshot
 from tenbridge.terms.conditions import (
+    encode_holder_ranges,
     encode_identifier_ranges,
     encode_word_ranges,
     probe_shards,
@@ -24,7 +22,12 @@ from tenbridge.terms.conditions import (
     select_rows,
 )
 from tenbridge.terms.release import release_document
+from tenbridge.terms.row_sets import ShardRow as ShardRow
+from tenbridge.terms.row_sets import Snapshots as Snapshots
+from tenbridge.terms.row_sets import Steps as Steps
+from tenbridge.terms.row_sets import count_live_rows, has_row, list_live_rows, subtract_rows, unite_rows
 from tenbridge.terms.shard_terms import TermView
+from tenbridge.terms.subjects import SubjectMatcher
 from tenbridge.terms.text import (
     contains_phrases,
     count_term_words,
@@ -33,10 +36,6 @@ from tenbridge.terms.text import (
     select_single_values,
 )
 
-T = TypeVar("T")
-Steps = Generator[None, None, T]
-Snapshots = Mapping[int, RowSnapshot]
-ShardRow = tuple[int, int]
 Term = tuple[int, ...]
 
 # A notice is worth no long scan. If this many candidates leave it undecided, the match counts as possible.
@@ -51,7 +50,7 @@ _decode_metadata = msgspec.json.Decoder(dict, float_hook=str).decode
 class RowMatcher:
     """Serves one scan of `snapshots`. `released_fields` is None if the caller sees every field.
 
-    `possible_conditions` collects the indexes, among the selection's phrases and then its clauses, of the
+    `possible_conditions` collects the indexes, among the selection's phrases, clauses and identifiers, of the
     conditions that some row satisfies only in another reading.
     """
 
@@ -76,18 +75,29 @@ class RowMatcher:
             )
         ]
         self._metadata_holders: dict[tuple[int, Term], RowSnapshot | None] = {}
+        self.subjects = SubjectMatcher(selection, views, released_fields) if selection.has_subjects else None
+        # The rows that satisfy the other conditions by their keys, whatever subjects they hold.
+        self._eligible_rows: Snapshots = {}
+        # The candidates that have the keys of each excluded phrase.
+        self._exclusion_rows: dict[Term, Snapshots] = {}
 
     def select_candidates(self) -> Steps[Snapshots]:
-        """Return the rows that have the selection's keys. `verify_terms` decides its phrases."""
+        """Return the rows that have the selection's keys. `verify_terms` decides its phrases and names."""
         ranges = [*_encode_terms(self.selection.phrases), *self.selection.clauses]
-        return (yield from self._narrow_rows(self._snapshots, ranges))
+        rows = yield from self._narrow_rows(self._snapshots, ranges)
+        self._eligible_rows = rows = yield from self._remove_excluded_words(rows)
+        if self.subjects is not None:
+            rows = yield from self.subjects.select_candidates(rows)
+        for term in self.selection.excluded_phrases:
+            if not is_single_key(term):
+                self._exclusion_rows[term] = yield from self._narrow_rows(rows, _encode_terms([term]))
+        return rows
 
     def select_holders(self, snapshots: Snapshots, hashes: Sequence[int]) -> Steps[Snapshots]:
         """Return the rows with one of the identifier `hashes` in their text or visible metadata."""
         if not hashes:
             return {}
-        ranges = encode_word_ranges(hashes) + encode_identifier_ranges(hashes)
-        return (yield from self._narrow_rows(snapshots, [ranges]))
+        return (yield from self._narrow_rows(snapshots, [encode_holder_ranges(hashes)]))
 
     def narrow_phrases(self, snapshots: Snapshots) -> Steps[Snapshots]:
         """Drop most rows that `verify_terms` would reject without effect. This reads no document."""
@@ -98,14 +108,19 @@ class RowMatcher:
             for shard, rows in snapshots.items():
                 view = self._views[shard]
                 holders = select_rows(view, rows, metadata_ranges, self._released_fields)
-                if selected_rows := _unite_rows(select_phrase_rows(view, rows, term), holders):
+                if selected_rows := unite_rows(select_phrase_rows(view, rows, term), holders):
                     narrowed[shard] = selected_rows
                 yield
             snapshots = narrowed
         return snapshots
 
     def verify_terms(self, shard_row: ShardRow, document: Document) -> bool:
-        """Return whether a candidate contains every term, and record those that it may contain."""
+        """Return whether a candidate is a hit, and record the terms that it may contain."""
+        if self.subjects is not None and not self.subjects.verify_row(shard_row, document):
+            return False
+        for term, rows in self._exclusion_rows.items():
+            if has_row(rows, shard_row) and self._contains_terms(shard_row, document, [term]):
+                return False
         terms = self.selection.phrases
         if self._contains_terms(shard_row, document, terms):
             return True
@@ -123,11 +138,16 @@ class RowMatcher:
         self, candidates: Snapshots, holders: Snapshots, possible_hashes: Sequence[int]
     ) -> Steps[bool]:
         possible_holders = yield from self.select_holders(candidates, possible_hashes)
-        return (yield from self._has_match(_subtract_rows(possible_holders, holders), self.selection.phrases))
+        return (yield from self._has_match(subtract_rows(possible_holders, holders), self.selection.phrases))
 
     def probe_conditions(self) -> Steps[None]:
         """Find the rows that are no candidates, but satisfy every condition in some reading."""
         selection, terms = self.selection, self._possible_terms
+        first_index = len(selection.phrases) + len(selection.clauses)
+        for index, rows in self.subjects.find_possible_holders(self._eligible_rows) if self.subjects else ():
+            if (yield from self._has_match(rows, selection.phrases)):
+                self.possible_conditions.add(first_index + index)
+            yield
         # Every filter on a text has a possible clause, which seldom selects a row.
         has_readings = selection.possible_phrases or (
             any(selection.possible_clauses)
@@ -137,7 +157,9 @@ class RowMatcher:
             return
         clause_pairs = list(zip_longest(selection.clauses, selection.possible_clauses, fillvalue=b""))
         ranges = [*_encode_terms(terms), *map(b"".join, clause_pairs)]
-        rows = yield from self._narrow_rows(self._snapshots, ranges)
+        rows = yield from self._remove_excluded_words((yield from self._narrow_rows(self._snapshots, ranges)))
+        if self.subjects is not None:
+            rows = yield from self.subjects.select_candidates(rows)
         exact_ranges = {
             index: _encode_terms([term])
             for index, term in enumerate(selection.phrases)
@@ -148,8 +170,13 @@ class RowMatcher:
                 exact_ranges[index] = [clause]
         for index, ranges in exact_ranges.items():
             exact_rows = yield from self._narrow_rows(rows, ranges)
-            if (yield from self._has_match(_subtract_rows(rows, exact_rows), terms)):
+            if (yield from self._has_match(subtract_rows(rows, exact_rows), terms)):
                 self.possible_conditions.add(index)
+
+    def _remove_excluded_words(self, snapshots: Snapshots) -> Steps[Snapshots]:
+        if ranges := b"".join(_encode_terms(list(filter(is_single_key, self.selection.excluded_phrases)))):
+            return subtract_rows(snapshots, (yield from self._narrow_rows(snapshots, [ranges])))
+        return snapshots
 
     def _narrow_rows(self, snapshots: Snapshots, conditions: Iterable[bytes]) -> Steps[Snapshots]:
         for ranges in conditions:
@@ -205,12 +232,8 @@ def is_narrowing_due(candidates: Snapshots, rejection_count: int, match_count: i
     """Return whether `narrow_phrases` costs less than the reads that `limit` matches are expected to need."""
     if rejection_count < MIN_REJECTIONS_BEFORE_NARROWING:
         return False
-    narrowing_cost = sum([rows.live_count for rows in candidates.values()]) / NARROWED_ROWS_PER_READ
+    narrowing_cost = count_live_rows(candidates) / NARROWED_ROWS_PER_READ
     return rejection_count * limit > min(narrowing_cost, MAX_REJECTIONS_BEFORE_NARROWING) * match_count
-
-
-def list_live_rows(snapshots: Snapshots) -> Iterator[ShardRow]:
-    return ((shard, int(row)) for shard, rows in snapshots.items() for row in rows.find_live_rows())
 
 
 def _encode_terms(terms: Sequence[Term]) -> list[bytes]:
@@ -236,25 +259,3 @@ def _join_values(values: Iterable[object]) -> str:
         else:
             texts.append(str(value))
     return " ; ".join(texts)
-
-
-def _unite_rows(left: RowSnapshot | None, right: RowSnapshot | None) -> RowSnapshot | None:
-    if left is None or right is None:
-        return left or right
-    liveness = left.liveness | right.liveness
-    return replace(left, live_count=count_set_bits(liveness, 0, left.row_count), liveness=liveness)
-
-
-def _subtract_rows(snapshots: Snapshots, removed: Snapshots) -> Snapshots:
-    """Both are results of `select_rows`, so their bitmaps have one size, and no bit beyond the rows."""
-    remainder = {}
-    for shard, rows in snapshots.items():
-        if shard not in removed:
-            remainder[shard] = rows
-        # NumPy would release the GIL, which costs more than this comparison of the usual case.
-        elif rows.liveness.tobytes() == removed[shard].liveness.tobytes():
-            continue
-        elif (liveness := rows.liveness & ~removed[shard].liveness).any():
-            live_count = count_set_bits(liveness, 0, rows.row_count)
-            remainder[shard] = replace(rows, live_count=live_count, liveness=liveness)
-    return remainder

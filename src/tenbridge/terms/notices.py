@@ -63,6 +63,8 @@ def explain_search(
 ) -> list[Notice]:
     """`field_kinds` maps sites to one FieldKinds per clause. `min_coverage` is the consortium's."""
     notices = list(_explain_syntax(request.query, request.terms or ()))
+    if request.exclude_terms or request.names:
+        notices += _explain_literal_texts([*(request.exclude_terms or ()), *(request.names or ())])
     if request.filter and field_kinds:
         notices += _explain_filter(request, field_kinds, searched_sites, has_hits)
     if request.group_by is not None and ungrouped_sites:
@@ -114,6 +116,10 @@ def explain_possible_matches(
         "both in a filter and in a document."
         for field_name, _ in list_conditions(request)
     ]
+    causes += [
+        f"may hold {identifier!r} in another form. {_SPELLING_HINT}"
+        for identifier in request.identifiers or ()
+    ]
     for index, cause in enumerate(causes):
         if sites := [site for site, indexes in possible_conditions.items() if index in indexes]:
             yield _create_possible_match(sites, cause)
@@ -121,7 +127,7 @@ def explain_possible_matches(
 
 def explain_unscored_query(request: SearchRequest) -> Iterator[Notice]:
     """For a hybrid search without a scored word. A name such as "An Do" has only stop words."""
-    if not request.terms and any(map(str.isalnum, request.query)):
+    if not (request.terms or request.names or request.identifiers) and any(map(str.isalnum, request.query)):
         yield Notice(
             "no_scored_words",
             "No word of the query was scored, because all are stop words, so the hits need not contain them. "
@@ -187,6 +193,16 @@ def _explain_syntax(query: str, terms: Sequence[str]) -> Iterator[Notice]:
         )
     if not terms:
         yield Notice("quotes_ignored", "Quotes in query have no effect. Put a required phrase in terms.")
+
+
+def _explain_literal_texts(texts: Sequence[str]) -> Iterator[Notice]:
+    if compound_texts := [text for text in texts if " OR " in text]:
+        yield Notice(
+            "operator_ignored",
+            f"{reprlib.repr(compound_texts[0])} was searched as one text. List each alternative by itself.",
+        )
+    if any(map(has_wildcard, texts)):
+        yield Notice("wildcard_ignored", "'*' is not a wildcard in names or exclude_terms, and was ignored.")
 
 
 def _explain_filter(

@@ -10,22 +10,30 @@ from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass, replace
 from functools import reduce
 
-import numpy as np
-
 from tenbridge.errors import LimitExceededError
 from tenbridge.index.hits import NO_HITS, join_hit_blocks, list_hit_rows, merge_hit_blocks
 from tenbridge.index.version_index import PreparedScan, VersionIndex
 from tenbridge.protocol.chunk_ids import get_chunk_index, get_record_id
 from tenbridge.protocol.documents import Document
 from tenbridge.protocol.policy import ShareFilter
-from tenbridge.protocol.search import BatchHits, QueryBatch, Selection, is_single_key
+from tenbridge.protocol.search import BatchHits, ListedHits, QueryBatch, Selection, SubjectMatches
 from tenbridge.storage.cases import Group, get_group
 from tenbridge.storage.document_store import DocumentReader
 from tenbridge.storage.rows import RowSnapshot
-from tenbridge.terms.conditions import exclude_case, find_field_kinds
+from tenbridge.terms.conditions import encode_proven_case_ranges, exclude_cases, find_field_kinds
 from tenbridge.terms.hybrid import plan_lexical_search
-from tenbridge.terms.matching import RowMatcher, ShardRow, Snapshots, Steps, is_narrowing_due, list_live_rows
+from tenbridge.terms.listed_hits import remove_listed_rows
+from tenbridge.terms.matching import RowMatcher, is_narrowing_due
 from tenbridge.terms.release import NO_ROWS
+from tenbridge.terms.row_sets import (
+    ShardRow,
+    Snapshots,
+    Steps,
+    clear_rows,
+    count_live_rows,
+    list_live_rows,
+    toggle_rows,
+)
 from tenbridge.terms.shard_terms import TermView
 from tenbridge.terms.sharing import count_unmatched_bytes, select_shared_rows
 
@@ -103,23 +111,27 @@ class ShardScan:
             return (yield from self.apply_share_filter().find_hits(batch))
         selection, requested = self.selection, batch.options.selection
         if selection is None and not batch.identifiers:
-            return BatchHits((yield from self._search_index(self.snapshots, batch, batch.limits)))
+            block = yield from self._search_index(self.snapshots, batch, batch.limits)
+            return BatchHits(block, is_exhaustive=not self.unfiltered_scan.segments)
         matcher = RowMatcher(
             selection or _ALL_ROWS, self.snapshots, self.views, self.readers, self.released_fields
         )
         candidates = yield from matcher.select_candidates()
-        block = yield from self._rank_rows(matcher, candidates, batch)
+        block = yield from self._rank_rows(matcher, candidates, batch, matcher.selection.listed_hits)
         identifier_blocks, identifier_counts, has_possible_holders = [], [], []
         for index, hashes in enumerate(batch.identifiers):
             holders = yield from matcher.select_holders(candidates, hashes)
             query = batch.slice_queries(index, index + 1)
-            identifier_blocks.append((yield from self._rank_rows(matcher, holders, query)))
+            listed = matcher.selection.listed_identifier_hits
+            identifier_blocks.append((yield from self._rank_rows(matcher, holders, query, listed)))
             identifier_counts.append((yield from self._count_rows(matcher, holders)))
             for possible_hashes in query.possible_identifiers:
                 has_possible_holders.append(
                     (yield from matcher.has_possible_holder(candidates, holders, possible_hashes))
                 )
+        subject_matches = yield from self._describe_subjects(matcher, [block, *identifier_blocks])
         yield from matcher.probe_conditions()
+        is_whole = candidates is self.snapshots and matcher.selection.listed_hits is None
         is_withheld = selection is NO_ROWS
         return BatchHits(
             block,
@@ -130,7 +142,21 @@ class ShardScan:
             is_ungrouped=bool(selection and requested and selection.group_by_case != requested.group_by_case),
             has_possible_holders=tuple(has_possible_holders),
             possible_conditions=tuple(sorted(matcher.possible_conditions)),
+            is_exhaustive=not self.unfiltered_scan.segments if is_whole else self._is_exact(candidates),
+            subject_matches=subject_matches,
         )
+
+    def _is_exact(self, selected: Snapshots) -> bool:
+        return self.exact or count_live_rows(selected) <= MAX_EXACT_ROWS
+
+    def _describe_subjects(
+        self, matcher: RowMatcher, blocks: list[bytes]
+    ) -> Steps[dict[str, SubjectMatches] | None]:
+        if matcher.subjects is None:
+            return None
+        rows = list_hit_rows(join_hit_blocks(blocks))
+        ids = [self.snapshots[shard].get_id(row).decode() for shard, row in rows]
+        return dict(zip(ids, (yield from matcher.subjects.describe_hits(rows)), strict=True))
 
     def _find_field_kinds(self, selection: Selection) -> tuple[int, ...]:
         shards = self.snapshots.items()
@@ -142,8 +168,8 @@ class ShardScan:
         )
 
     def _count_rows(self, matcher: RowMatcher, snapshots: Snapshots) -> Steps[int]:
-        if all(map(is_single_key, matcher.selection.phrases)):
-            return sum([rows.live_count for rows in snapshots.values()])
+        if not matcher.selection.needs_verification:
+            return count_live_rows(snapshots)
         match_count = 0
         for shard_row, document in self._read_documents(
             list_live_rows((yield from matcher.narrow_phrases(snapshots)))
@@ -152,22 +178,26 @@ class ShardScan:
             yield
         return match_count
 
-    def _rank_rows(self, matcher: RowMatcher, snapshots: Snapshots, batch: QueryBatch) -> Steps[bytes]:
+    def _rank_rows(
+        self, matcher: RowMatcher, snapshots: Snapshots, batch: QueryBatch, listed: ListedHits | None
+    ) -> Steps[bytes]:
+        selection = matcher.selection
+        if listed is not None:
+            snapshots = yield from remove_listed_rows(snapshots, self.views, listed, selection.group_by_case)
         if not snapshots:
             return join_hit_blocks([NO_HITS] * len(batch.limits))
-        if not matcher.selection.group_by_case and all(map(is_single_key, matcher.selection.phrases)):
+        if not (selection.group_by_case or selection.needs_verification):
             return (yield from self._search_index(snapshots, batch, batch.limits))
-        blocks = []
+        blocks, listed_cases = [], frozenset(listed.cases if listed else ())
         for index in range(len(batch.limits)):
             query = batch.slice_queries(index, index + 1)
-            blocks.append((yield from self._rank_verified_rows(matcher, snapshots, query)))
+            blocks.append((yield from self._rank_verified_rows(matcher, snapshots, query, listed_cases)))
         return join_hit_blocks(blocks)
 
     def _search_index(self, snapshots: Snapshots, batch: QueryBatch, limits: tuple[int, ...]) -> Steps[bytes]:
         scan, postings, lexical = self.unfiltered_scan, self.postings, None
         if snapshots is not self.snapshots:
-            is_exact = self.exact or sum([rows.live_count for rows in snapshots.values()]) <= MAX_EXACT_ROWS
-            scan, postings = self.index.prepare_scan(snapshots, is_exact, scan), None
+            scan, postings = self.index.prepare_scan(snapshots, self._is_exact(snapshots), scan), None
         if batch.scored_terms:
             if postings is None:
                 views = [self.views[shard] for shard in snapshots]
@@ -186,9 +216,9 @@ class ShardScan:
         return merge_hit_blocks(blocks, limits)
 
     def _rank_verified_rows(
-        self, matcher: RowMatcher, snapshots: Snapshots, query: QueryBatch
+        self, matcher: RowMatcher, snapshots: Snapshots, query: QueryBatch, listed_cases: frozenset[object]
     ) -> Steps[bytes]:
-        """Keep the best rows that contain the phrases and, when grouping, are the first of their group."""
+        """Keep the best rows that pass `verify_terms` and, when grouping, are the first of their group."""
         selection, (limit,) = matcher.selection, query.limits
         accepted: dict[object, ShardRow] = {}
         group_read_counts: Counter[object] = Counter()
@@ -201,26 +231,28 @@ class ShardScan:
                 read_count += 1
                 if matcher.verify_terms(shard_row, document):
                     group = _find_group(document) if selection.group_by_case else shard_row
-                    accepted.setdefault(group, shard_row)
+                    if not (selection.group_by_case and group in listed_cases):
+                        accepted.setdefault(group, shard_row)
                     if len(accepted) == limit:
                         break
                     group_read_counts[group] += 1
                     if group_read_counts[group] == MAX_READS_PER_CASE:
                         if isinstance(group, Group) and not group.is_own_case:
+                            case_ranges = encode_proven_case_ranges([group.case_id])
                             for shard, rows in unread.items():
-                                unread[shard] = exclude_case(self.views[shard], rows, group.case_id)
+                                unread[shard] = exclude_cases(self.views[shard], rows, case_ranges)
                                 yield
                         else:
                             unread |= _exclude_record(unread, shard_row, document)
                 elif not is_narrowed:
                     rejection_count += 1
                     if is_narrowed := is_narrowing_due(unread, rejection_count, len(accepted), limit):
-                        unread |= _clear_rows(unread) | dict((yield from matcher.narrow_phrases(unread)))
+                        unread |= clear_rows(unread) | dict((yield from matcher.narrow_phrases(unread)))
                 yield
             else:
-                unread = _toggle_rows(unread, _filter_live_rows(unread, ranking), -1)
+                unread = toggle_rows(unread, _filter_live_rows(unread, ranking), -1)
                 depth = min(4 * depth, _MAX_DEPTH)
-        accepted_rows = _toggle_rows(_clear_rows(snapshots), accepted.values(), +1)
+        accepted_rows = toggle_rows(clear_rows(snapshots), accepted.values(), +1)
         return (yield from self._search_index(accepted_rows, query, (limit,)))
 
     def _read_documents(
@@ -245,29 +277,9 @@ def _exclude_record(snapshots: Snapshots, shard_row: ShardRow, chunk: Document) 
     record_rows = [
         (shard, each) for each in candidates if get_record_id(rows.get_id(each).decode()) == record_id
     ]
-    return _toggle_rows({shard: rows}, record_rows, -1)
+    return toggle_rows({shard: rows}, record_rows, -1)
 
 
 def _filter_live_rows(snapshots: Snapshots, rows: Iterable[ShardRow]) -> Iterator[ShardRow]:
     """Each row is checked when it is reached, so later changes of `snapshots` apply."""
     return ((shard, row) for shard, row in rows if snapshots[shard].is_live(row))
-
-
-def _clear_rows(snapshots: Snapshots) -> dict[int, RowSnapshot]:
-    return {
-        shard: replace(rows, live_count=0, liveness=np.zeros_like(rows.liveness))
-        for shard, rows in snapshots.items()
-    }
-
-
-def _toggle_rows(snapshots: Snapshots, rows: Iterable[ShardRow], count_change: int) -> dict[int, RowSnapshot]:
-    """Return copies in which distinct dead `rows` are live (+1), or distinct live `rows` are dead (-1)."""
-    bitmaps = {shard: snapshot.liveness.copy() for shard, snapshot in snapshots.items()}
-    counts = {shard: snapshot.live_count for shard, snapshot in snapshots.items()}
-    for shard, row in rows:
-        bitmaps[shard].data[row >> 3] ^= 1 << (row & 7)
-        counts[shard] += count_change
-    return {
-        shard: replace(snapshot, live_count=counts[shard], liveness=bitmaps[shard])
-        for shard, snapshot in snapshots.items()
-    }

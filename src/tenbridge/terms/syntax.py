@@ -48,5 +48,5 @@ def check_phrase_operators(query: str, terms: Collection[str]) -> None:
             raise InvalidRequestError(
                 f"query has {operator!r} beside the phrase {reprlib.repr(phrase)}, but OR and NOT are not "
                 "supported: every hit would contain every quoted phrase. Run one search for each "
-                "alternative, omit what you mean to exclude, or remove the quotes from a pasted text"
+                "alternative, use exclude_terms (--exclude), or remove the quotes from a pasted text"
             )

@@ -7,8 +7,6 @@
 enum { MIN_NAME_LENGTH = 4, MAX_NAME_LENGTH = 24, SHORT_PART = 2, LONG_PART = 3, MIN_CONSONANT_COUNT = 3 };
 enum { MAX_IDF_RATIO = 10, MAX_LOOKUP_STEM_COUNT = 3 };
 enum { MIN_SLOT_COUNT = 512, CACHED_STEM_COUNT = 1 << 15, MIN_CACHED_TEXT_COUNT = 128 };
-/* Above every code point, so that the hashes of different kinds of term differ. */
-enum { FORM_SALT = 0x200000, CONSONANT_SALT, PART_SALT };
 
 static inline uint32_t *find_slot(const TextTerms *terms, uint64_t hash) {
     uint32_t *slots = (uint32_t *)terms->slots.data;
@@ -21,8 +19,6 @@ TextTerm *find_text_term(const TextTerms *terms, uint64_t hash) {
     uint32_t slot = *find_slot(terms, hash);
     return slot ? &terms->terms[slot - 1] : NULL;
 }
-
-uint64_t hash_form(uint64_t word_hash) { return extend_hash(word_hash, FORM_SALT); }
 
 /* A slot holds a term's index plus 1. At most half of the slots are used. */
 static bool resize_slots(TextTerms *terms, size_t slot_count) {

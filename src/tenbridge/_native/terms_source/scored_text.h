@@ -2,6 +2,7 @@
  * The rules are part of the segment format, of the model file format and of the protocol between sites. */
 #pragma once
 
+#include "hash.h"
 #include "scored_terms.h"
 #include "words.h"
 
@@ -62,8 +63,12 @@ void enable_stem_cache(TextTerms *terms, size_t text_count);
 /* Returns NULL if the text lacks the term. */
 TextTerm *find_text_term(const TextTerms *terms, uint64_t hash);
 
+/* Above every code point, so that the hashes of different kinds of term differ. */
+enum { FORM_SALT = 0x200000, CONSONANT_SALT, PART_SALT };
+
 /* Returns the hash of the FORM_TERM of a word. */
-uint64_t hash_form(uint64_t word_hash);
+static inline uint64_t hash_form(uint64_t word_hash) { return extend_hash(word_hash, FORM_SALT); }
+static inline uint64_t invert_form_hash(uint64_t form_hash) { return shorten_hash(form_hash, FORM_SALT); }
 
 uint8_t compute_impact_code(const TextTerms *terms, const TextTerm *term);
 

@@ -4,7 +4,7 @@
 
 #include "background.h"
 #include "checksummed_mapping.h"
-#include "lookups.h"
+#include "names.h"
 #include "records.h"
 #include "text_bindings.h"
 
@@ -271,6 +271,19 @@ PyObject *bind_select_phrase_rows(PyObject *Py_UNUSED(module), PyObject *argumen
     PyThreadState *thread = PyEval_SaveThread();
     for (Py_ssize_t i = 0; i < PyTuple_GET_SIZE(lookup.contents); i++)
         add_phrase_rows(&lookup.rows, &lookup.segments[i], term, term + lookup.values.size / sizeof *term);
+    finish_row_set(&lookup.rows);
+    PyEval_RestoreThread(thread);
+    return finish_selection(&lookup);
+}
+
+PyObject *bind_select_name_rows(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    Lookup lookup;
+    Span visible_fields;
+    NameTable names;
+    if (!start_lookup(arguments, &lookup, &visible_fields)) return NULL;
+    if (!REQUIRE(open_name_table(&names, lookup.values), "names is not a valid table")) return finish_lookup(&lookup, NULL);
+    PyThreadState *thread = PyEval_SaveThread();
+    add_name_rows(&lookup.rows, lookup.segments, PyTuple_GET_SIZE(lookup.contents), &names);
     finish_row_set(&lookup.rows);
     PyEval_RestoreThread(thread);
     return finish_selection(&lookup);

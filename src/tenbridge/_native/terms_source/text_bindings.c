@@ -1,5 +1,6 @@
 #include "text_bindings.h"
 
+#include "names.h"
 #include "queries.h"
 #include "scored_text.h"
 
@@ -108,6 +109,46 @@ PyObject *bind_match_terms(PyObject *Py_UNUSED(module), PyObject *arguments) {
     if (!PyArg_ParseTuple(arguments, "UO&y#", &string, convert_folding_table, &table, &terms, &size)) return NULL;
     if (start_call(&call, string, &table)) match_terms(&call.text, terms, terms + size / sizeof *terms, &call.output);
     return finish_call(&call);
+}
+
+PyObject *bind_encode_names(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    PyObject *names;
+    FoldingTable table;
+    if (!PyArg_ParseTuple(arguments, "O!O&", &PyTuple_Type, &names, convert_folding_table, &table)) return NULL;
+    NameTableBuilder builder = {0};
+    Text text = {0};
+    Buffer output = {0};
+    for (Py_ssize_t i = 0; i < PyTuple_GET_SIZE(names) && !output.has_failed && !PyErr_Occurred(); i++) {
+        Span name;
+        if (!PyArg_Parse(PyTuple_GET_ITEM(names, i), "y#", &name.data, &name.size)) break;
+        if (!parse_text(&text, name, &table, false)) output.has_failed = true;
+        else if (i == MAX_NAME_COUNT || !add_name(&builder, &text, &table)) PyErr_Format(PyExc_ValueError, "%zd", i);
+    }
+    free_text(&text);
+    finish_name_table(&builder, &output);
+    if (output.has_failed) PyErr_NoMemory();
+    PyObject *result = PyErr_Occurred() ? NULL : PyBytes_FromStringAndSize((char *)output.data, output.size);
+    free(output.data);
+    return result;
+}
+
+PyObject *bind_match_names(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    PyObject *string;
+    FoldingTable table;
+    Span content;
+    NameTable names;
+    TextCall call;
+    if (!PyArg_ParseTuple(arguments, "UO&y#", &string, convert_folding_table, &table, &content.data, &content.size)) return NULL;
+    if (!open_name_table(&names, content)) return PyErr_Format(PyExc_ValueError, "names is not a valid table");
+    bool is_complete = true;
+    if (start_call(&call, string, &table) && reserve_bytes(&call.output, names.name_count + 1)) {
+        call.output.size = names.name_count;
+        is_complete = match_names(&call.text, &names, memset(call.output.data, NO_MATCH, names.name_count));
+    }
+    PyObject *result = finish_call(&call);
+    if (is_complete || !result) return result;
+    Py_DECREF(result);
+    Py_RETURN_NONE;
 }
 
 /* Returns (mask, spelling) of each chosen stem, in the order of the query. */

@@ -10,7 +10,7 @@ enum { SEPARATOR, SPACED, UNSPACED, MARK, IGNORED, LETTER, DIGIT };
 enum { ZERO_WIDTH_SPACE = 0x200b, ZERO_WIDTH_NON_JOINER = 0x200c };
 enum { EM_DASH = 0x2014, PROLONGED_SOUND_MARK = 0x30fc, LAST_IDEOGRAPH = 0x3ffff };
 enum { MAX_LETTER_GROUP = 4, MAX_GAP = 3, MAX_AREA_CODE_DIGITS = 5, MAX_COUNTRY_CODE_DIGITS = 3, PADDING_WORDS = 4 };
-enum { IBAN_LABEL_LENGTH = 4 };
+enum { IBAN_LABEL_LENGTH = 4, GREEK_START = 0x370, CYRILLIC_START = 0x400, ARABIC_START = 0x600 };
 
 static inline int classify_character(const FoldingTable *table, uint32_t character) {
     if (character - 'a' < 26) return LETTER;
@@ -112,6 +112,26 @@ static inline Word read_word(const FoldingTable *table, const uint32_t *start, i
     }
     bool is_group = is_ascii && (digit_count || length <= MAX_LETTER_GROUP);
     return (Word){start, hash, length, digit_count, .is_group = is_group};
+}
+
+uint64_t hash_word(const FoldingTable *table, uint64_t hash, const uint32_t *first, const uint32_t *stop) {
+    for (; first < stop; first++)
+        hash = classify_character(table, *first) == MARK ? hash + extend_hash(HASH_SEED, *first) : extend_hash(hash, *first);
+    return hash;
+}
+
+/* Other scripts than Latin have an aligned block of 128 code points, or of 256 for Cyrillic and Arabic. */
+size_t list_alphabet(const FoldingTable *table, uint32_t letter, uint32_t *alphabet) {
+    uint32_t size = letter >> 8 == CYRILLIC_START >> 8 || letter >> 8 == ARABIC_START >> 8 ? 256 : 128, start = letter & -size;
+    if (letter < GREEK_START) start = 'a', size = 26;
+    size_t count = 0;
+    for (uint32_t next = start; next < start + size && next < table->size; next++) {
+        int next_class = classify_character(table, next);
+        uint32_t offset = table->offsets[next], length = table->offsets[next + 1] - offset;
+        bool is_folded = !length || (length == 1 && offset < table->replacement_count && table->replacements[offset] == next);
+        if (is_folded && (next_class == LETTER || next_class == SPACED || next_class == MARK)) alphabet[count++] = next;
+    }
+    return count;
 }
 
 static Joint classify_joint(const uint32_t *gap, size_t length) {

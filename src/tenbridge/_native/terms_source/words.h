@@ -50,6 +50,13 @@ bool parse_text(Text *text, Span content, const FoldingTable *table, bool splits
 bool fold_text(Text *text, Span content, const FoldingTable *table, bool splits_at_zero_width_space);
 void free_text(Text *text);
 
+/* Continues a word's hash with the folded characters [first, stop). */
+uint64_t hash_word(const FoldingTable *table, uint64_t hash, const uint32_t *first, const uint32_t *stop);
+
+enum { MAX_ALPHABET_SIZE = 256 };
+/* Sets the folded letters of the script of `letter`, and returns their number. */
+size_t list_alphabet(const FoldingTable *table, uint32_t letter, uint32_t *alphabet);
+
 /* Set in an element of `source_indexes` if folding changed the character. */
 #define CHANGED_CHARACTER (UINT32_C(1) << 31)
 

@@ -57,6 +57,7 @@ def check_coverage(outcome: Outcome, required_count: int) -> None:
             f"covered_site_count={coverage.covered_site_count} of site_count={coverage.site_count} "
             f"is below the required {required_count}",
             required_site_count=required_count,
+            answered_sites=[site for site in outcome.covered_sites if site not in outcome.failures],
             **fields,
         )
     if len(outcome.replies) < record.confirmation_count:

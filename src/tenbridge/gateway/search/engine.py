@@ -146,7 +146,8 @@ class SearchEngine:
 
     async def _try_query(self, query: Query, budget: ResponseBudget) -> SearchResponse | None:
         """Return None if the query must be repeated: under a newer version, or for its documents."""
-        await self.prober.wait_for_model(query.request.min_version or 0, query.deadline)
+        min_version = max(query.request.min_version or 0, query.page.cursor.version if query.page else 0)
+        await self.prober.wait_for_model(min_version, query.deadline)
         query.future = asyncio.get_running_loop().create_future()
         self.batcher.add_query(query, read_clock())
         if (answer := await query.future) is None:
@@ -157,6 +158,8 @@ class SearchEngine:
             for missing in list_missing_sites(outcome.failures):
                 self._metrics.missing_sites.labels(missing.site, missing.reason).inc()
             check_coverage(outcome, count_required_sites(outcome.record, query.scope, self._min_coverage))
+            if query.page is not None and not query.page.skip_new_hits(outcome):
+                return None
             version = outcome.record.active.version
             if not await self.prober.wait_for_release(version, query.deadline):
                 raise VersionNotReadyError(
@@ -260,7 +263,7 @@ class SearchEngine:
             record.active.version,
             record.active.sha256,
             vectors,
-            tuple([query.request.k for query in queries]),
+            tuple([query.page.limit if query.page else query.request.k for query in queries]),
             scope.options,
             identifiers if has_possible_identifiers or any(identifiers) else (),
             tuple([lexical.content for lexical in lexical_queries]),
@@ -274,6 +277,8 @@ class SearchEngine:
         )
         send_time = read_clock()
         scatter = Scatter(self._contexts[cost_class], record, request, scope.sites, required_count, deadline)
+        if queries[0].page is not None:
+            scatter.site_batches = queries[0].page.create_site_batches(batch)
         if self.turns.congestion_time >= queries[0].arrival_time:
             # The searches of a burst end together, so the lag returns at their deadline.
             scatter.timer_lag_s = LONG_TURN_S

@@ -46,6 +46,7 @@ class Outcome:
     ) -> None:
         self.end_time = read_clock()
         self.record = record
+        self.batch = batch
         self.results = results
         self.replies = replies = results.replies
         searched = sorted(record.members if searched_sites is None else searched_sites)

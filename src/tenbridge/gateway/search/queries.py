@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from tenbridge.encoder.lexical import LexicalQuery
 from tenbridge.gateway.search.admission import AdmissionController
 from tenbridge.gateway.search.outcome import Outcome
+from tenbridge.gateway.search.paging import Page
 from tenbridge.protocol.api import Ranking, SearchRequest
 from tenbridge.protocol.audit import QueryOrigin
 from tenbridge.protocol.search import (
@@ -16,6 +17,7 @@ from tenbridge.protocol.search import (
     MAX_SHORT_K,
     CostClass,
     SearchOptions,
+    Selection,
     count_identifiers,
 )
 from tenbridge.terms.filters import SITE_KEY, create_selection, read_site_filter
@@ -31,6 +33,8 @@ FETCH_MARGIN_S = 0.035
 # A transformer reads all of a query, so a longer one would delay the others of its batch.
 MAX_BATCHED_QUERY_CHARACTERS = 2_048
 MAX_SMALL_SELECTION_BYTES = 1_024
+# A request with more hashes of names and listed hits would delay the others on its connection.
+MAX_SMALL_HASH_BYTES = 64 * 1024
 
 
 def get_timeout(request: SearchRequest) -> float:
@@ -39,9 +43,11 @@ def get_timeout(request: SearchRequest) -> float:
 
 def is_large_request(request: SearchRequest) -> bool:
     """Whether creating its `Query` can take milliseconds."""
-    return len(request.query) > MAX_BATCHED_QUERY_CHARACTERS or (
-        bool(request.terms or request.filter)
-        and len(msgspec.json.encode((request.terms, request.filter))) > MAX_SMALL_SELECTION_BYTES
+    conditions = request.terms, request.filter, request.exclude_terms, request.identifiers, request.cursor
+    return (
+        len(request.query) > MAX_BATCHED_QUERY_CHARACTERS
+        or (request.names is not None and len(request.names) > 1)
+        or (any(conditions) and len(msgspec.json.encode(conditions)) > MAX_SMALL_SELECTION_BYTES)
     )
 
 
@@ -52,6 +58,10 @@ def classify_request(request: SearchRequest) -> CostClass:
     is_long = (
         request.terms
         or request.group_by
+        or request.exclude_terms
+        or request.names
+        or request.identifiers
+        or request.cursor
         or (request.filter and request.filter.keys() != {SITE_KEY})
         or request.k > MAX_SHORT_K
         or len(request.query) > MAX_BATCHED_QUERY_CHARACTERS
@@ -79,6 +89,7 @@ class Query:
         "identifiers",
         "lexical",
         "origin",
+        "page",
         "request",
         "rerun_count",
         "scope",
@@ -96,8 +107,14 @@ class Query:
         timeout_s = get_timeout(request)
         margin_s = min(DEADLINE_MARGIN_FRACTION * timeout_s, MAX_DEADLINE_MARGIN_S)
         self.deadline = arrival_time + timeout_s - margin_s
-        options = SearchOptions(request.exact, create_selection(request))
-        if options.selection is None and margin_s == MAX_DEADLINE_MARGIN_S:
+        selection = create_selection(request)
+        self.page = None if request.cursor is None else Page(request, request.cursor)
+        options = SearchOptions(request.exact, selection)
+        if selection is not None or self.page is not None:
+            selection = selection or Selection()
+            is_bulk = len(selection.names) + len(request.cursor or "") > MAX_SMALL_HASH_BYTES
+            options = SearchOptions(request.exact, selection, is_bulk)
+        elif margin_s == MAX_DEADLINE_MARGIN_S:
             options = replace(options, defers_documents=True)
         self.scope = Scope(options, read_site_filter(request), request.min_coverage, request.ranking)
         self.identifiers = find_identifiers(request.query)
@@ -114,6 +131,7 @@ class Query:
             or self._count_identifiers() > MAX_SHORT_IDENTIFIERS
             or len(self.request.query) > MAX_BATCHED_QUERY_CHARACTERS
             or options.is_bulk
+            or self.page is not None
             or (options.selection is not None and options.selection.needs_documents)
         )
 

@@ -6,7 +6,9 @@ from tenbridge.clock import read_clock
 from tenbridge.errors import LimitExceededError
 from tenbridge.gateway.search.coverage import describe_read_limit, list_limited_sites, list_missing_sites
 from tenbridge.gateway.search.outcome import Outcome
+from tenbridge.gateway.search.paging import create_next_cursor
 from tenbridge.gateway.search.queries import Query
+from tenbridge.gateway.search.subjects import add_subject_matches
 from tenbridge.gateway.search.tracing import create_trace
 from tenbridge.index.hits import DetailedHit
 from tenbridge.limits import MAX_RESPONSE_DOCUMENT_BYTES
@@ -106,9 +108,9 @@ class ResponseBuilder:
                 for site in outcome.covered_sites
                 if site not in withheld_sites and site not in outcome.failures
             ],
-            has_hits=bool(hits),
+            has_hits=bool(hits or query.page),
         )
-        notices += explain_identifiers(query.identifiers, bool(identifier_hits))
+        notices += explain_identifiers(query.identifiers, bool(identifier_sites))
         if selected or query.identifiers.possible_hashes:
             holder_sites = [
                 site
@@ -127,6 +129,7 @@ class ResponseBuilder:
                 "it is reopened. `tenbridge status` gives the cause."
             )
             notices.append(Notice("data_loss", detail))
+        next_cursor = create_next_cursor(request, query.page, outcome, index, (hits, identifier_hits or []))
         now = read_clock()
         return SearchResponse(
             outcome.record.active.version,
@@ -142,6 +145,7 @@ class ResponseBuilder:
             notices,
             create_trace(query, outcome, now) if request.trace else None,
             "dense" if query.lexical is None else "hybrid",
+            next_cursor,
         )
 
     def _create_hits(
@@ -190,4 +194,6 @@ class ResponseBuilder:
             )
         if reduced_ids:
             raise ReducedDocumentsError(reduced_ids)
+        if request.names or request.identifiers:
+            hits = add_subject_matches(request, outcome, hits)
         return hits, remaining_bytes

@@ -88,6 +88,8 @@ class Scatter(FlatFanout[SiteReply]):
         self._closure_revisions = dict(record.closure_revisions)
         self._bodies: dict[tuple[bool, bool, int], bytes] = {}
         self._is_superseded = False
+        # They replace the request's batch at some sites.
+        self.site_batches: dict[str, QueryBatch] = {}
         timeout_s = deadline - self.start_time
         self._unresponsive_deadline = self.start_time + UNRESPONSIVE_TIMEOUT_FRACTION * timeout_s
         self._overdue_wait_s = OVERDUE_TIMEOUT_FRACTION * timeout_s
@@ -144,14 +146,16 @@ class Scatter(FlatFanout[SiteReply]):
             versions.site_versions.get(site, 0) < request.batch.version,
             self._closure_revisions.get(site, 0),
         )
-        if tie is None and (body := self._bodies.get(variant)):
+        is_shared = tie is None and site not in self.site_batches
+        if is_shared and (body := self._bodies.get(variant)):
             return body
-        batch, origins = (create_probe(self._record), b"") if is_probed else (request.batch, request.origins)
+        batch = self.site_batches.get(site, request.batch)
+        batch, origins = (create_probe(self._record), b"") if is_probed else (batch, request.origins)
         signed = versions.signed_record if lacks_record else None
         body = encode_message(
             SiteRequest(batch, signed, origins, tie, self._record.sequence, policy_revision)
         )
-        if tie is None:
+        if is_shared:
             self._bodies[variant] = body
         return body
 

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from tenbridge.index.hits import NO_HITS, join_hit_blocks, merge_hit_blocks, select_hits
 from tenbridge.node.search.documents import create_reduced_record, select_documents
 from tenbridge.protocol.documents import decode_document
-from tenbridge.protocol.search import BatchHits, QueryBatch
+from tenbridge.protocol.search import BatchHits, QueryBatch, SubjectMatches
 from tenbridge.storage.cases import Group, get_group
 
 
@@ -28,6 +28,7 @@ def join_queries(parts: Sequence[BatchHits]) -> BatchHits:
         identifier_counts=tuple(chain(*[part.identifier_counts for part in parts])),
         has_possible_holders=tuple(chain(*[part.has_possible_holders for part in parts])),
         possible_conditions=_collect_possible_conditions(parts),
+        subject_matches=_collect_subject_matches(parts),
     )
 
 
@@ -57,7 +58,12 @@ def merge_shards(batch: QueryBatch, parts: Sequence[BatchHits], shard_count: int
         possible_conditions=_collect_possible_conditions(parts),
         # Only the replicas of shard 0 are certain to have the current policy.
         has_lost_data=any(part.has_lost_data for part in parts),
+        is_exhaustive=all(part.is_exhaustive for part in parts),
     )
+    if matches := _collect_subject_matches(parts):
+        rankings = [select_hits([block], limits) for block in (hits.block, hits.identifier_block) if block]
+        ids = {hit[1] for ranking in chain(*rankings) for hit in ranking}
+        hits = replace(hits, subject_matches={each: matches[each] for each in ids & matches.keys()})
     if (documents := _collect_documents(parts)) is None:
         return hits
 
@@ -83,6 +89,10 @@ def _strip_repeated_cases(records: Iterable[tuple[str, bytes]]) -> Iterator[tupl
 
 def _collect_possible_conditions(parts: Sequence[BatchHits]) -> tuple[int, ...]:
     return tuple(sorted({index for part in parts for index in part.possible_conditions}))
+
+
+def _collect_subject_matches(parts: Sequence[BatchHits]) -> dict[str, SubjectMatches] | None:
+    return dict(chain(*[part.subject_matches.items() for part in parts if part.subject_matches])) or None
 
 
 def _collect_documents(parts: Sequence[BatchHits]) -> dict[str, bytes] | None:

@@ -1,0 +1,298 @@
+"""Cursors, excluded terms, names, CSV export and `tenbridge screen`, on a real cluster."""
+
+import asyncio
+import csv
+import io
+
+import pytest
+
+from tenbridge.client import AsyncClient
+from tenbridge.client.paging import search_pages, search_pages_async
+from tenbridge.errors import CursorExpiredError, InvalidRequestError
+from tests.support import LocalCluster
+from tests.support.commands import run_command, run_json_command
+
+OWN, FOREIGN, THIRD = SITES = "site-00", "site-01", "site-02"
+OPTIONS = {"timeout_ms": 30_000, "min_coverage": 1}
+ACCOUNT, IBAN = "4417 1234 5678 9113", "GB29 NWBK 6016 1331 9268 19"
+FORMULAS = ["=1+1", "+1", "-2+3", "@SUM(A1)", "\t=1", "a;=1", "a\n=1"]
+CUSTOMERS = f"""Customers of branch 7
+
+Full Name;Account No;Segment
+Maria Rossi;;retail
+
+Nobody Known;{IBAN.replace(" ", "")};retail
+Absent Person;99887766554;retail
+"Rossi, Maria";4417123456789113;private banking
+"""
+
+
+def create_documents():
+    documents = [
+        {
+            "id": f"alert/{index}",
+            "text": f"cash deposits {'yz'[index % 2]} "
+            + ("resolved", "false positive", "positive, not false")[index % 3],
+            "metadata": {"case_id": [f"c{index % 20}", index % 20, "2024-01-02", None][index % 20 % 4]},
+        }
+        for index in range(120)
+    ]
+    return [
+        *documents,
+        {"id": "long", "chunks": [f"cash deposits, part {index}" for index in range(5)]},
+        {"id": "exact", "text": f"Maria Rossi paid to {ACCOUNT}"},
+        {"id": "variant", "text": f"ROSSI, Maria A.: card {ACCOUNT}, resolved"},
+        {"id": "fuzzy", "text": "Call from Maria Rosi"},
+        {"id": "apart", "text": "Maria Bianchi paid Paolo Rossi"},
+        {"id": "secret", "text": f"Maria Rossi, {ACCOUNT}", "private": True},
+        {"id": "field", "text": "Transfer", "metadata": {"account": IBAN}},
+        {"id": "padded", "text": "Account 0099887766554"},
+    ]
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    settings = {"encoder_buckets": 4096}
+    with LocalCluster(tmp_path_factory.mktemp("paging") / "cluster", settings, sites=3, shards=2) as cluster:
+        for site in SITES:
+            assert cluster.create_client(site, "loader").put_documents(create_documents()).errors == []
+        cluster.create_client(FOREIGN, "admin").change_policy(released_fields=["case_id"])
+        client = cluster.create_client(OWN)
+        cluster.wait_until(lambda: len(client.search("cash", 1000, **OPTIONS).hits) == 3 * 131 + 1)
+        yield cluster
+
+
+@pytest.fixture
+def client(cluster):
+    return cluster.create_client(OWN)
+
+
+def list_keys(hits):
+    return [(hit.site, hit.id) for hit in hits]
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        {},
+        {"ranking": "dense"},
+        {"terms": ["false positive"]},
+        {"exclude_terms": ["false positive", "y"]},
+        {"group_by": "case_id"},
+        {"filter": {"site": [FOREIGN, THIRD]}, "exact": True},
+    ],
+)
+def test_pages_equal_the_whole_list(client, options):
+    whole = client.search("cash deposits y", 1000, **OPTIONS, **options)
+    pages = list(search_pages(client, "cash deposits y", 17, **OPTIONS, **options))
+    assert list_keys(hit for page in pages for hit in page.hits) == list_keys(whole.hits)
+    assert (whole.next_cursor, len(pages)) == (None, len(whole.hits) // 17 + 1)
+
+
+def test_a_cursor_continues_identifier_hits_with_the_async_client(cluster, client):
+    async def list_pages():
+        site = cluster.state.get_site(OWN)
+        async with AsyncClient(site.gateway_urls, site.tokens["analyst"], cluster.state.ca_file) as each:
+            return [
+                page async for page in search_pages_async(each, ACCOUNT, 2, terms=iter(["maria"]), **OPTIONS)
+            ]
+
+    pages, whole = asyncio.run(list_pages()), client.search(ACCOUNT, 100, terms=["maria"], **OPTIONS)
+    assert list_keys(hit for page in pages for hit in page.identifier_hits) == list_keys(
+        whole.identifier_hits
+    )
+    assert list_keys(hit for page in pages for hit in page.hits) == list_keys(whole.hits)
+    assert all((page.identifier_sites, page.notices) == (whole.identifier_sites, []) for page in pages)
+
+
+@pytest.mark.parametrize(
+    ("exclude_terms", "remainders"),
+    [
+        (["RESOLVED"], {1, 2}),
+        (["false positive"], {0, 2}),
+        (["resolved", "not false"], {1}),
+        (["cash"], set()),
+    ],
+)
+def test_excluded_words_and_phrases(client, exclude_terms, remainders):
+    hits = client.search(
+        "cash", 1000, terms=["deposits"], exclude_terms=[*exclude_terms, "part"], **OPTIONS
+    ).hits
+    expected = [(site, f"alert/{index}") for site in SITES for index in range(120) if index % 3 in remainders]
+    assert sorted(list_keys(hits)) == sorted(expected)
+
+
+@pytest.mark.parametrize("term", ["resolved", "Maria A"])
+def test_excluded_terms_apply_to_identifier_hits_and_counts(client, term):
+    response = client.search(ACCOUNT, exclude_terms=[term], **OPTIONS)
+    assert sorted(list_keys(response.identifier_hits)) == sorted(
+        [(OWN, "secret"), *[(site, "exact") for site in SITES]]
+    )
+    assert [each.document_count for each in response.identifier_sites] == [2, 1, 1]
+
+
+def test_names_give_only_matches_and_no_foreign_private_document(client):
+    hits = client.search("cash", 100, names=["Absent Person", "Maria Rossi"], **OPTIONS).hits
+    expected = {(site, kind): kind for site in SITES for kind in ("exact", "variant", "fuzzy")}
+    assert {(hit.site, hit.id): hit.name_match for hit in hits} == expected | {(OWN, "secret"): "exact"}
+    assert all(hit.matched_names == {"Maria Rossi": hit.name_match} for hit in hits)
+    response = client.search("Absent Person", names=["Absent Person"], **OPTIONS)
+    assert (response.hits, response.notices, response.next_cursor) == ([], [], None)
+    response = client.search(
+        ACCOUNT, names="Maria Rossi", exclude_terms="paid", filter={"site": THIRD}, **OPTIONS
+    )
+    assert [(hit.id, hit.name_match) for hit in response.identifier_hits] == [("variant", "variant")]
+
+
+def test_identifiers_name_their_holders_and_possible_matches(client):
+    response = client.search("cash", 100, identifiers=["99887766554", IBAN, "4417123456789113"], **OPTIONS)
+    expected = {(site, each): ["4417123456789113"] for site in SITES for each in ("exact", "variant")}
+    expected |= {(OWN, "secret"): ["4417123456789113"], (OWN, "field"): [IBAN]}
+    assert {(hit.site, hit.id): hit.matched_identifiers for hit in response.hits} == expected
+    (notice,) = response.notices
+    assert f"At {', '.join(SITES)}, a further document may hold '99887766554'" in notice.detail
+
+
+@pytest.mark.parametrize(
+    ("options", "message"),
+    [
+        ({"names": ["?"]}, r"names\[0\]"),
+        ({"names": ["a b"] * 65}, "names"),
+        ({"names": ["a" * 100] * 21}, "names has 2100 bytes"),
+        ({"identifiers": ["123"]}, r"identifiers\[0\]"),
+        ({"exclude_terms": ["a", "-"]}, r"exclude_terms\[1\]"),
+    ],
+)
+def test_an_invalid_condition_names_its_cause(client, options, message):
+    with pytest.raises(InvalidRequestError, match=message):
+        client.search("cash", **options)
+
+
+def run_search(cluster, *arguments, **options):
+    return run_command(
+        "search", "--directory", cluster.directory, "--timeout-ms", 30_000, *arguments, **options
+    )
+
+
+def test_the_command_pages_and_exports_text_as_text(cluster, client):
+    documents = [
+        {
+            "id": text,
+            "text": f"{text} hostile",
+            "metadata": {text: text, "debit": -5, "card": 4417123456789110},
+        }
+        for text in [*FORMULAS[:4], "00123"]
+    ]
+    documents += [{"id": str(index), "text": f"{text} hostile"} for index, text in enumerate(FORMULAS[4:])]
+    loader = cluster.create_client(OWN, "loader")
+    assert loader.put_documents(documents).errors == []
+    try:
+        cluster.wait_until(lambda: len(client.search("x", terms=["hostile"], **OPTIONS).hits) == 8)
+        output = run_search(cluster, '"hostile"', "--csv", "--all", "-k", 3).stdout
+    finally:
+        loader.delete_documents([document["id"] for document in documents])
+    rows = list(csv.DictReader(io.StringIO(output)))
+    assert sorted(row["id"] for row in rows) == sorted(
+        ["'00123", "0", "1", "2", *[f"'{each}" for each in FORMULAS[:4]]]
+    )
+    assert {(row["site"], row["metadata.debit"], row["metadata.card"]) for row in rows} == {
+        (OWN, "-5", "'4417123456789110"),
+        (OWN, "", ""),
+    }
+    assert [float(row["score"]) for row in rows] == sorted(
+        (float(row["score"]) for row in rows), reverse=True
+    )
+    for delimiter in ",;\t":
+        cells = [cell for row in csv.reader(io.StringIO(output), delimiter=delimiter) for cell in row]
+        assert [
+            cell for cell in cells if cell.lstrip()[:1] in tuple("=+-@") and not cell[1:2].isdigit()
+        ] == []
+        assert "-2+3" not in cells
+
+
+def test_the_command_takes_names_exclusions_and_cursors(cluster):
+    arguments = ("--name", "Maria Rossi", "--exclude", "resolved", "--only-site", THIRD, "-k", 1)
+    assert "--all lists them" in run_search(cluster, *arguments).stdout
+    first = run_json_command("search", "--directory", cluster.directory, *arguments)
+    output = run_search(cluster, *arguments, "--cursor", first["next_cursor"]).stdout
+    assert (first["hits"][0]["name_match"], "Maria Rossi (fuzzy)" in output) == ("exact", True)
+
+
+def run_screen(cluster, tmp_path, *arguments, content=CUSTOMERS, **options):
+    (path := tmp_path / "customers.csv").write_text(content, "utf-16")
+    output = tmp_path / "matches.csv"
+    columns = ("--name", "full name", "--identifier", "Account No")
+    result = run_command(
+        "screen", path, *columns, "--output", output, "--directory", cluster.directory, *arguments, **options
+    )
+    rows = csv.DictReader(io.StringIO(output.read_text())) if output.exists() else ()
+    return [(int(row["row"]), row["site"], row["id"], row["match"]) for row in rows], result.stderr
+
+
+def list_expected_matches(*sites):
+    matches = [(1, site, kind, kind) for site in sites for kind in ("exact", "variant", "fuzzy")]
+    matches += [(4, site, each, "identifier") for site in sites for each in ("exact", "variant")]
+    matches += [(4, site, "fuzzy", "fuzzy") for site in sites]
+    return sorted(
+        [
+            *matches,
+            (1, OWN, "secret", "exact"),
+            (2, OWN, "field", "identifier"),
+            (4, OWN, "secret", "identifier"),
+        ]
+    )
+
+
+def test_screening_lists_each_match_of_each_row(cluster, tmp_path):
+    matches, diagnostics = run_screen(cluster, tmp_path)
+    assert matches == list_expected_matches(*SITES)
+    assert "may hold '99887766554' in another form" in diagnostics
+    assert sorted(path.name for path in tmp_path.iterdir()) == ["customers.csv", "matches.csv"]
+
+
+def test_screening_fails_for_an_unsearched_site_and_resumes_there(cluster, tmp_path):
+    admins = {site: cluster.create_client(site, "admin") for site in (FOREIGN, THIRD)}
+    admins[THIRD].change_policy(serve_foreign=False)
+    try:
+        matches, diagnostics = run_screen(cluster, tmp_path, expected_exit_code=1)
+        assert matches == list_expected_matches(OWN, FOREIGN)
+        assert f"NOT SEARCHED: {THIRD} (refused) for 4 rows: 1-4" in diagnostics
+        _, diagnostics = run_screen(
+            cluster, tmp_path, "--resume", content=f"{CUSTOMERS}A B;;\n", expected_exit_code=1
+        )
+        assert "omit --resume" in diagnostics
+        with (tmp_path / "matches.csv.progress").open("a") as file:
+            file.write('[0,["site-02"],[')
+        admins[THIRD].change_policy(serve_foreign=True)
+        # The resumed run needs only the site that is left.
+        admins[FOREIGN].change_policy(serve_foreign=False)
+        assert run_screen(cluster, tmp_path, "--resume")[0] == list_expected_matches(*SITES)
+    finally:
+        for admin in admins.values():
+            admin.change_policy(serve_foreign=True)
+
+
+def test_screening_fails_for_a_value_that_cannot_be_searched(cluster, tmp_path):
+    content = "full_name,account_no\nMaria Rosi,4.41712E+15\n-,n/a\nAbsent Person,12345\n"
+    matches, diagnostics = run_screen(cluster, tmp_path, content=content, expected_exit_code=1)
+    assert {match[0] for match in matches} == {1}
+    for text in (
+        "row 1: identifier='4.41712E+15' was rounded",
+        "row 3: identifier='12345'",
+        "or identifier: 2",
+    ):
+        assert text in diagnostics
+    assert (
+        "with --name and --identifier"
+        in run_screen(cluster, tmp_path, content="a,b\n", expected_exit_code=1)[1]
+    )
+
+
+def test_a_cursor_expires_at_a_cutover(cluster, client):
+    first = client.search("cash", **OPTIONS)
+    coordinator = cluster.create_coordinator_client()
+    version = coordinator.publish_model(coordinator.download_weights(first.model_version))
+    cluster.wait_until(lambda: client.search("cash", **OPTIONS).model_version == version)
+    with pytest.raises(CursorExpiredError) as raised:
+        client.search("cash", cursor=first.next_cursor, **OPTIONS)
+    assert (raised.value.code, raised.value.http_status) == ("cursor_expired", 409)
