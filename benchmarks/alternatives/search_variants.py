@@ -7,13 +7,13 @@ repository on their PYTHONPATH: for example, "duplicate_requests set_batch_inter
 import math
 
 from tenbridge.audit import log
-from tenbridge.audit.log import AuditRecorder
 from tenbridge.fanout import routing
-from tenbridge.gateway.search import batching
+from tenbridge.gateway.search import batching, engine, sites, turns
 from tenbridge.gateway.search.scatter import Scatter
 from tenbridge.gateway.search.sites import SiteRoutes
 from tenbridge.node.search import costs
 from tenbridge.node.search.router import SiteSearch
+from tenbridge.web.record_waits import RecordWaits
 
 
 def duplicate_requests() -> None:
@@ -32,13 +32,26 @@ def set_batch_interval(interval_s: float, queue_delay_factor: float = batching.Q
     batching.QUEUE_DELAY_FACTOR = queue_delay_factor
 
 
+def set_searches_per_turn(count: float) -> None:
+    turns.SEARCHES_PER_TURN = engine.SEARCHES_PER_TURN = int(count)
+
+
+def set_site_hedge_delay(min_delay_s: float) -> None:
+    sites.MIN_SITE_HEDGE_DELAY_S = min_delay_s
+
+
+def wait_for_records_separately() -> None:
+    """The first search of a batch starts an audit block by itself."""
+    RecordWaits.wait_for_records = lambda waits, *deadline: waits.audit.wait_for_records(*deadline)
+
+
 def skip_audit_wait() -> None:
     """The most that a gateway could gain by writing a search's record during the round trip."""
 
-    async def return_at_once(audit, deadline=math.inf) -> None:
+    async def return_at_once(waits, deadline=math.inf) -> None:
         pass
 
-    AuditRecorder.wait_for_records = return_at_once
+    RecordWaits.wait_for_records = return_at_once
 
 
 def ignore_node_latency() -> None:

@@ -20,6 +20,7 @@ from tenbridge.web.json import create_json_response
 from tenbridge.web.openapi import create_openapi_document
 from tenbridge.web.prefetch import PrefetchBudget
 from tenbridge.web.problems import problem_middleware
+from tenbridge.web.record_waits import RecordWaits
 from tenbridge.web.request_ids import add_request_id_header, get_request_id
 from tenbridge.web.route import Route
 from tenbridge.web.screening import SCREEN_KEY, RequestScreen
@@ -90,11 +91,14 @@ def create_application(
     application.on_response_prepare.append(add_request_id_header)
     head_routes = [replace(route, method="HEAD") for route in all_routes if route.method == "GET"]
     budget = PrefetchBudget()
+    waits = None if audit is None else RecordWaits(audit)
     for route in all_routes + head_routes:
         screen = None
-        if route.screen_request is not None and audit is not None:
-            screen = application[SCREEN_KEY] = RequestScreen(route, audit)
+        if route.screen_request is not None and waits is not None:
+            screen = application[SCREEN_KEY] = RequestScreen(route, waits)
         handler = _require_role(route, authenticator, audit, budget, screen) if route.roles else route.handler
+        if route.roles and waits is not None:
+            handler = _add_record_wait(handler, route, waits)
         application.router.add_route(route.method, route.path, handler, expect_handler=defer_continue)
     return application
 
@@ -108,7 +112,7 @@ def _require_role(
 ) -> Handler:
     """A request that the audit log admits leaves one record, also when it fails or its client disconnects."""
     route_name = f"{route.method} {route.template}"
-    is_read_only = route.is_read_only or route.method in ("GET", "HEAD")
+    is_read_only = _is_read_only(route)
 
     async def handle_request(request: web.Request) -> web.StreamResponse:
         with budget.open_prefetch(request) as prefetch_body:
@@ -166,31 +170,33 @@ def _require_role(
                     **fields,
                 )
 
-    if audit is None:
-        return handle_request
-    is_read = is_read_only and not route.is_audit_deferrable
-    return _add_record_wait(handle_request, audit, is_read, route.decode_timeout is not None)
+    return handle_request
+
+
+def _is_read_only(route: Route) -> bool:
+    return route.is_read_only or route.method in ("GET", "HEAD")
 
 
 def _describe_path(request: web.Request) -> dict[str, str]:
     return {"path": request.rel_url.raw_path.encode(errors="replace").decode()} if request.match_info else {}
 
 
-def _add_record_wait(handler: Handler, audit: AuditRecorder, is_read: bool, has_timeout: bool) -> Handler:
+def _add_record_wait(handler: Handler, route: Route, waits: RecordWaits) -> Handler:
     """A read without a timeout never succeeds without a durable record. Other responses wait briefly."""
+    audit, is_read = waits.audit, _is_read_only(route) and not route.is_audit_deferrable
 
     async def handle_request(request: web.Request) -> web.StreamResponse:
         try:
             response = await handler(request)
         except TenbridgeError:
-            await audit.wait_for_records(get_earliest_deadline(request))
+            await waits.wait_for_records(get_earliest_deadline(request))
             raise
         if not is_read:
-            await audit.wait_for_records()
+            await waits.wait_for_records()
             return response
         try:
-            if has_timeout:
-                await audit.wait_for_records(get_earliest_deadline(request))
+            if route.decode_timeout is not None:
+                await waits.wait_for_records(get_earliest_deadline(request))
                 audit.check_last_write()
             else:
                 await audit.persist_records()

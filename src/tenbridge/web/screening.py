@@ -3,18 +3,17 @@
 import asyncio
 import math
 import re
-from collections.abc import Callable
 from functools import lru_cache
 from http import HTTPStatus
 
 from aiohttp import hdrs, web
 from aiohttp.helpers import rfc822_formatted_time
 
-from tenbridge.audit.log import AuditRecorder
 from tenbridge.clock import read_clock
 from tenbridge.config import Principal
 from tenbridge.errors import OverloadedError
 from tenbridge.web.problems import PROBLEM_MEDIA_TYPE, encode_problem, get_problem_headers
+from tenbridge.web.record_waits import RecordWaits
 from tenbridge.web.request_ids import REQUEST_ID_HEADER, create_request_id
 from tenbridge.web.route import Route
 
@@ -43,17 +42,16 @@ class RequestScreen:
     It only refuses. Any request that it passes or cannot judge gets all checks of the route's handler.
     """
 
-    def __init__(self, route: Route, audit: AuditRecorder) -> None:
+    def __init__(self, route: Route, waits: RecordWaits) -> None:
+        self.call_after_records = waits.call_after_records
         self.end_time = -math.inf
         self._screen_request = route.screen_request
         self._route_name = f"{route.method} {route.template}"
         request_line = re.escape(f"{route.method} {route.path} HTTP/1.1\r\n".encode())
         self._match_head = re.compile(request_line + _HEADERS_PATTERN, re.VERBOSE).match
-        self._audit = audit
+        self._audit = waits.audit
         # By Authorization header.
         self._tokens: dict[bytes, Principal] = {}
-        self._waiting_callbacks: list[Callable[[], None]] = []
-        self._tasks: set[asyncio.Task[None]] = set()
 
     def record_request(self, request: web.Request, token: Principal, is_refused: bool) -> None:
         """Call this when the handler of an authorized request has ended."""
@@ -83,20 +81,6 @@ class RequestScreen:
         fields.update(route=self._route_name, status=error.http_status, code=error.code, address=address)
         self._audit.record_event("request", token, request_id, **fields)
         return request_id.encode().join(_format_response(error.detail, rfc822_formatted_time()))
-
-    def call_after_records(self, callback: Callable[[], None]) -> None:
-        """The refusals of one turn of the event loop share their wait for the audit log."""
-        if not self._waiting_callbacks:
-            task = asyncio.create_task(self._wait_for_records(), name="send refusals")
-            self._tasks.add(task)
-            task.add_done_callback(self._tasks.discard)
-        self._waiting_callbacks.append(callback)
-
-    async def _wait_for_records(self) -> None:
-        callbacks, self._waiting_callbacks = self._waiting_callbacks, []
-        await self._audit.wait_for_records()
-        for callback in callbacks:
-            callback()
 
 
 SCREEN_KEY = web.AppKey("screen", RequestScreen)

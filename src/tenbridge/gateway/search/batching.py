@@ -32,7 +32,7 @@ class Batcher:
         self.site_count = 0
         self._dispatch = dispatch
         self._queries: dict[Scope, list[Query]] = {}
-        self._queue_delay_s = 0.0
+        self.queue_delay_s = 0.0
         self._last_flush_time = -math.inf
         self._flush_time = math.inf
         self._handle: asyncio.Handle | None = None
@@ -43,7 +43,7 @@ class Batcher:
             return
         self._queries.setdefault(query.scope, []).append(query)
         interval_s = max(
-            BASE_INTERVAL_S + INTERVAL_PER_SITE_S * self.site_count, QUEUE_DELAY_FACTOR * self._queue_delay_s
+            BASE_INTERVAL_S + INTERVAL_PER_SITE_S * self.site_count, QUEUE_DELAY_FACTOR * self.queue_delay_s
         )
         flush_time = min(self._last_flush_time + interval_s, now + MAX_TIMEOUT_LOSS * (query.deadline - now))
         if flush_time < self._flush_time - TIMER_RESOLUTION_S:
@@ -56,7 +56,7 @@ class Batcher:
                 self._handle = loop.call_later(max(flush_time - now, TIMER_RESOLUTION_S), self._flush_queries)
 
     def record_queue_delay(self, queue_delay_s: float) -> None:
-        self._queue_delay_s += _SMOOTHING * (queue_delay_s - self._queue_delay_s)
+        self.queue_delay_s += _SMOOTHING * (queue_delay_s - self.queue_delay_s)
 
     def _flush_queries(self) -> None:
         groups, self._queries = self._queries, {}

@@ -53,6 +53,7 @@ from tenbridge.transport.network import Network
 
 # The share of the default timeout that searches may spend in queues before some are refused.
 TARGET_DELAY_FRACTION = 0.05
+TARGET_DELAY_S = TARGET_DELAY_FRACTION * DEFAULT_TIMEOUT_MS / 1000
 # Below `MAX_WAIT_FRACTION`, so that few searches pass the cheap check and fail the later one.
 EARLY_WAIT_FRACTION = 0.15
 # Queries without own hits wait this long for the others' documents, so that one audit block serves a batch.
@@ -282,7 +283,8 @@ class SearchEngine:
         if self.turns.congestion_time >= queries[0].arrival_time:
             # The searches of a burst end together, so the lag returns at their deadline.
             scatter.timer_lag_s = LONG_TURN_S
-        result = scatter.send_requests()
+        # In a standing queue, backups add more delay through their messages than they save.
+        result = scatter.send_requests(self.batcher.queue_delay_s < TARGET_DELAY_S)
 
         def start_prefetch() -> None:
             task = self._tasks.spawn(
@@ -344,6 +346,4 @@ def _create_admission(cost_class: CostClass) -> AdmissionController:
             TARGET_DELAY_FRACTION * DEFAULT_EXACT_TIMEOUT_MS / 1000, MAX_ADMITTED_EXACT_QUERIES
         )
     min_limit = MIN_LIMIT if cost_class is CostClass.SHORT else MIN_LONG_LIMIT
-    return AdmissionController(
-        TARGET_DELAY_FRACTION * DEFAULT_TIMEOUT_MS / 1000, MAX_ADMITTED_QUERIES, min_limit
-    )
+    return AdmissionController(TARGET_DELAY_S, MAX_ADMITTED_QUERIES, min_limit)

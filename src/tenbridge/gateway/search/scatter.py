@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 from collections.abc import Callable
 from dataclasses import dataclass
 
@@ -94,7 +95,7 @@ class Scatter(FlatFanout[SiteReply]):
         self._unresponsive_deadline = self.start_time + UNRESPONSIVE_TIMEOUT_FRACTION * timeout_s
         self._overdue_wait_s = OVERDUE_TIMEOUT_FRACTION * timeout_s
 
-    def send_requests(self) -> "asyncio.Future[Outcome | None]":
+    def send_requests(self, sends_backups: bool = True) -> "asyncio.Future[Outcome | None]":
         """The result is what has arrived when every site is settled, or at the deadline.
 
         It is None if the version, the members or their quorums are superseded.
@@ -103,7 +104,8 @@ class Scatter(FlatFanout[SiteReply]):
         routes.update_distances(self.start_time)
         with routes.network.flusher:
             backup_count = self.start_calls(
-                routes.list_farthest_first(self._record.members), routes.backup_round_trip_s
+                routes.list_farthest_first(self._record.members),
+                routes.backup_round_trip_s if sends_backups else math.inf,
             )
         metrics.batches.inc()
         metrics.site_requests.inc(len(self.first_calls))
