@@ -216,7 +216,7 @@ def run_servers(
     """Yield the gateways' pids."""
     context = multiprocessing.get_context("fork")
     barrier = context.Barrier(arguments.stub_processes + 1)
-    model = SiteModel(arguments.stall_fraction, arguments.site_audit_ms / 1000)
+    model = SiteModel(arguments.stall_fraction, arguments.site_audit_ms / 1000, arguments.site_read_ms / 1000)
     with ExitStack() as stack:
         for part in range(arguments.stub_processes):
             indexes = range(part, arguments.sites, arguments.stub_processes)
@@ -313,6 +313,7 @@ def main() -> None:
     parser.add_argument("--timeout-ms", type=int, default=1_000)
     parser.add_argument("--stall-fraction", type=float, default=0, help="of both stall models at the sites")
     parser.add_argument("--site-audit-ms", type=float, default=0, help="the longest wait for a site's record")
+    parser.add_argument("--site-read-ms", type=float, default=0, help="for the own site's documents")
     parser.add_argument("--gateways", type=int, default=1, help="clients hedge across two or more")
     parser.add_argument("--gateway-pauses", type=float, default=0, help="share of the time, 200 ms each")
     parser.add_argument("--gateway-processes", type=int, default=1)

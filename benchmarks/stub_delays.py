@@ -18,18 +18,19 @@ class SiteModel(NamedTuple):
 
     stall_fraction: float = 0.0
     max_audit_s: float = 0.0
+    document_read_s: float = 0.0
 
 
 class SiteDelays:
     """All times are those at the site."""
 
     def __init__(self, model: SiteModel) -> None:
-        self._model = model
+        self.model = model
         self._pause_end_times = [-math.inf] * NODE_COUNT
 
     def compute_resume_time(self, node: int, now: float) -> float:
         """Return `now`, or the end of the node's pause."""
-        if not (fraction := self._model.stall_fraction):
+        if not (fraction := self.model.stall_fraction):
             return now
         if self._pause_end_times[node] < now - STALL_S:
             self._pause_end_times[node] = now + STALL_S + random.expovariate(fraction / STALL_S)
@@ -39,14 +40,14 @@ class SiteDelays:
     def compute_reply_time(self, node: int, now: float) -> float:
         start_time, end_time = self.compute_resume_time(node, now), math.inf
         for offset, delay_s in enumerate(SHARD_ATTEMPT_DELAYS_S):
-            if not offset or (self._model.stall_fraction and start_time + delay_s < end_time):
+            if not offset or (self.model.stall_fraction and start_time + delay_s < end_time):
                 scan_time = self.compute_resume_time((node + offset) % NODE_COUNT, start_time + delay_s)
-                is_delayed = random.random() >= (1 - self._model.stall_fraction) ** SHARD_COUNT
+                is_delayed = random.random() >= (1 - self.model.stall_fraction) ** SHARD_COUNT
                 scan_s = is_delayed * STALL_S + random.expovariate(1 / MEAN_SCAN_S)
                 end_time = min(end_time, scan_time + scan_s)
-        return self.compute_resume_time(node, end_time + random.uniform(0.5, 1) * self._model.max_audit_s)
+        return self.compute_resume_time(node, end_time + random.uniform(0.5, 1) * self.model.max_audit_s)
 
     def compute_backup_reply_time(self, node: int, now: float, partner_reply_time: float) -> float | None:
         """Return None if the partner's reply cancels the backup."""
-        start_time = self.compute_resume_time(node, now) + BACKUP_DELAY_S + self._model.max_audit_s
+        start_time = self.compute_resume_time(node, now) + BACKUP_DELAY_S + self.model.max_audit_s
         return self.compute_reply_time(node, start_time) if start_time < partner_reply_time else None

@@ -205,7 +205,8 @@ class StubConnection(asyncio.Protocol):
             if request.tie is not None:
                 site.join_tie(request.tie.id, reply_time)
         elif code == search.READ_ROWS.code:
-            send_reply(_encode([_DOCUMENT] * len(search.READ_ROWS.decode_request(body))), resume_time)
+            documents = [_DOCUMENT] * len(search.READ_ROWS.decode_request(body))
+            send_reply(_encode(documents), resume_time + site.delays.model.document_read_s)
         elif code in _CONSTANT_REPLIES:
             send_reply(_CONSTANT_REPLIES[code], resume_time)
         else:

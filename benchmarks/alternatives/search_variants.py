@@ -8,7 +8,7 @@ import math
 
 from tenbridge.audit import log
 from tenbridge.fanout import routing
-from tenbridge.gateway.search import batching, engine, sites, turns
+from tenbridge.gateway.search import batching, document_fetch, engine, sites, turns
 from tenbridge.gateway.search.scatter import Scatter
 from tenbridge.gateway.search.sites import SiteRoutes
 from tenbridge.node.search import costs
@@ -43,6 +43,10 @@ def set_site_hedge_delay(min_delay_s: float) -> None:
 def wait_for_records_separately() -> None:
     """The first search of a batch starts an audit block by itself."""
     RecordWaits.wait_for_records = lambda waits, *deadline: waits.audit.wait_for_records(*deadline)
+
+
+def fetch_documents_after_the_merge() -> None:
+    document_fetch.MIN_EARLY_FETCH_ROUND_TRIP_S = math.inf
 
 
 def skip_audit_wait() -> None:

@@ -19,7 +19,7 @@ from tenbridge.errors import (
     VersionNotReadyError,
     VersionUnconfirmedError,
 )
-from tenbridge.gateway.search import engine
+from tenbridge.gateway.search import document_fetch
 from tenbridge.gateway.search.coverage import count_required_sites
 from tenbridge.gateway.search.engine import SearchEngine
 from tenbridge.gateway.search.metrics import SearchMetrics
@@ -124,7 +124,7 @@ class Gateway:
 @pytest.fixture
 def run_scenario(indexed_shards, monkeypatch):
     # A pause of a loaded machine must not add requests.
-    monkeypatch.setattr(engine, "PREFETCH_DELAY_S", LONG_TIMEOUT_MS / 1000)
+    monkeypatch.setattr(document_fetch, "PREFETCH_DELAY_S", LONG_TIMEOUT_MS / 1000)
 
     async def run(scenario):
         await scenario(Gateway(indexed_shards))
@@ -462,6 +462,37 @@ def test_batch_fetches_only_the_own_documents_that_survive_the_merge(run_scenari
     run_scenario(scenario)
 
 
+@pytest.mark.parametrize("is_dead_early", [False, True])
+def test_surviving_documents_are_fetched_during_the_wait_for_a_distant_site(run_scenario, is_dead_early):
+    async def scenario(gateway):
+        read_rows, requests, distant_peers = gateway.read_rows, [], gateway.network.sites["site-03"]
+
+        def record_read(shard_rows):
+            requests.append(shard_rows)
+            return [None] * len(shard_rows) if is_dead_early else read_rows(shard_rows)
+
+        gateway.read_rows, gateway.scripted_replies["site-03"] = record_read, None
+        for peer in distant_peers:
+            peer.round_trip_s = 0.2
+        search = asyncio.create_task(gateway.search(k=12, min_coverage=1, trace=True))
+        own_peers = gateway.network.sites["site-00"]
+        await wait_until(lambda: requests and not any(peer.open_calls for peer in own_peers))
+        early_count = len(requests)
+        del gateway.scripted_replies["site-03"]
+        for peer in distant_peers:
+            for call_id in list(peer.open_calls):
+                peer._deliver_result(call_id, gateway.answer("site-03", peer.requests[0]))
+        result = await search
+        assert len(requests[0]) == 4
+        assert result.trace.rerun_count == is_dead_early
+        if not is_dead_early:
+            own_hits = [hit for hit in result.hits if hit.site == "site-00"]
+            assert [hit.text for hit in own_hits] == [f"text of {hit.id}" for hit in own_hits]
+            assert (len(own_hits), len(requests)) == (3, early_count)
+
+    run_scenario(scenario)
+
+
 def test_removed_row_repeats_only_its_query_with_the_documents_in_the_scan(run_scenario):
     async def scenario(gateway):
         read_rows = gateway.read_rows
@@ -478,7 +509,7 @@ def test_removed_row_repeats_only_its_query_with_the_documents_in_the_scan(run_s
 def test_own_hit_that_changes_during_the_wait_for_a_site_repeats_no_query(
     run_scenario, monkeypatch, is_dead_at_prefetch
 ):
-    monkeypatch.setattr(engine, "PREFETCH_DELAY_S", 0)
+    monkeypatch.setattr(document_fetch, "PREFETCH_DELAY_S", 0)
 
     async def scenario(gateway):
         answer, read_rows, has_documents = gateway.answer, gateway.read_rows, asyncio.Event()

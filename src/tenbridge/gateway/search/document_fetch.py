@@ -1,12 +1,14 @@
 """Reads the own site's documents after the merge, which few of that site's hits survive."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
+from typing import Any
 
 from msgspec.structs import replace
 
 from tenbridge.clock import read_clock
 from tenbridge.config import Consortium
+from tenbridge.errors import CorruptionError
 from tenbridge.fanout.driver import FanoutDriver, create_shard_routes
 from tenbridge.fanout.routing import MIN_SHARD_HEDGE_DELAY_S, BatchCostMeter, create_hedge_policy
 from tenbridge.fanout.state import Attempt, Subrequest
@@ -15,18 +17,22 @@ from tenbridge.gateway.search.scatter import Scatter
 from tenbridge.index.hits import list_hit_rows, select_hits, split_hit_block
 from tenbridge.limits import MAX_RESPONSE_DOCUMENT_BYTES
 from tenbridge.protocol.search import READ_ROWS, CostClass
+from tenbridge.service import TaskSet
 from tenbridge.transport.network import Network
 
 # A batch that takes longer fetches the documents of all own hits, without waiting for the merge.
 PREFETCH_DELAY_S = 0.25
+# With sites this far away, the documents that survive the nearer sites' hits are fetched meanwhile.
+MIN_EARLY_FETCH_ROUND_TRIP_S = 0.01
 
 # (shard, row) by document id
 _Rows = dict[str, tuple[int, int]]
 
 
 class DocumentFetcher:
-    def __init__(self, network: Network, consortium: Consortium) -> None:
+    def __init__(self, network: Network, consortium: Consortium, tasks: TaskSet) -> None:
         self._network = network
+        self._tasks = tasks
         self._site = site = consortium.get_site(network.identity.site)
         policy = create_hedge_policy(CostClass.SHORT, consortium.settings.max_hedges, MIN_SHARD_HEDGE_DELAY_S)
         self._routes = create_shard_routes(network, site, policy)
@@ -50,6 +56,50 @@ class DocumentFetcher:
         outcome.site_hits[site_index] = replace(outcome.site_hits[site_index], documents=documents)
         return set(rows_by_query), self._fetch_rows(rows, documents, deadline)
 
+    def schedule_fetches(
+        self, scatter: Scatter, limits: tuple[int, ...], round_trip_s: float
+    ) -> Callable[[object], None]:
+        """`round_trip_s` is that of the farthest site. Call the result when `scatter` has its own."""
+
+        def start_early_fetch() -> None:
+            if (fetch := self._start_early_fetch(scatter, limits)) is not None:
+                cancellations.append(fetch.stop_fanout)
+
+        def start_prefetch() -> None:
+            task = self._tasks.spawn(self._prefetch_documents(scatter, limits), "prefetch documents")
+            cancellations.append(task.cancel)
+
+        def cancel_fetches(_: object) -> None:
+            while cancellations:
+                cancellations.pop()()
+
+        loop = asyncio.get_running_loop()
+        cancellations: list[Callable[[], object]] = [loop.call_later(PREFETCH_DELAY_S, start_prefetch).cancel]
+        if round_trip_s >= MIN_EARLY_FETCH_ROUND_TRIP_S:
+            cancellations.append(loop.call_later(round_trip_s, start_early_fetch).cancel)
+        return cancel_fetches
+
+    def _start_early_fetch(self, scatter: Scatter, limits: tuple[int, ...]) -> "DocumentFetch | None":
+        """Add the documents of the own hits that survive the replies so far."""
+        reply = scatter.replies.get(site := self._site.name)
+        if reply is None or reply.hits.documents is not None:
+            return None
+        other_blocks = [each.hits.block for each in scatter.replies.values() if each is not reply]
+        try:
+            rankings = select_hits([reply.hits.block, *filter(None, other_blocks)], limits)
+        except CorruptionError:
+            return None  # The merge reports that site.
+        rows = {
+            key: row
+            for each in _find_rows(reply.hits.block, rankings, 0).values()
+            for key, row in each.items()
+        }
+        if not rows:
+            return None
+        documents: dict[str, bytes] = {}
+        scatter.set_reply(site, replace(reply, hits=replace(reply.hits, documents=documents)))
+        return self._fetch_rows(rows, documents, scatter.deadline)
+
     async def fetch_documents(
         self, outcome: Outcome, query_index: int, document_ids: list[str], deadline: float
     ) -> bool:
@@ -61,8 +111,8 @@ class DocumentFetcher:
         outcome.site_hits[site_index] = replace(hits, documents=(hits.documents or {}) | fetch.documents)
         return bool(fetch.documents)
 
-    async def prefetch_documents(self, scatter: Scatter, limits: tuple[int, ...]) -> None:
-        """Add the documents to the own site's reply. Cancel this when `scatter` has its result.
+    async def _prefetch_documents(self, scatter: Scatter, limits: tuple[int, ...]) -> None:
+        """Add the documents to the own site's reply.
 
         A scatter may last until the deadline, which leaves no time to repeat a query whose hit has changed.
         """
@@ -103,17 +153,22 @@ class DocumentFetcher:
 
 
 def _find_surviving_rows(outcome: Outcome, site_index: int) -> dict[int, _Rows]:
-    """The survivors of a site's list are its first hits."""
     hits = outcome.site_hits[site_index]
-    rows_by_query: dict[int, _Rows] = {}
-    for block, rankings in (
-        (hits.block, outcome.rankings),
-        (hits.identifier_block, outcome.identifier_rankings),
-    ):
-        for index, query_block in enumerate(split_hit_block(block) if rankings else ()):
-            if ids := [hit[1] for hit in rankings[index] if hit[0] == site_index]:
-                rows_by_query.setdefault(index, {}).update(zip(ids, list_hit_rows(query_block), strict=False))
+    rows_by_query = _find_rows(hits.block, outcome.rankings, site_index)
+    for index, rows in _find_rows(hits.identifier_block, outcome.identifier_rankings, site_index).items():
+        rows_by_query.setdefault(index, {}).update(rows)
     return rows_by_query
+
+
+def _find_rows(
+    block: bytes, rankings: Sequence[Sequence[tuple[Any, ...]]], site_index: int
+) -> dict[int, _Rows]:
+    """The survivors of a site's list are its first hits."""
+    return {
+        index: dict(zip(ids, list_hit_rows(query_block), strict=False))
+        for index, query_block in enumerate(split_hit_block(block) if rankings else ())
+        if (ids := [hit[1] for hit in rankings[index] if hit[0] == site_index])
+    }
 
 
 class DocumentFetch(FanoutDriver[_Rows, list[bytes | None]]):

@@ -18,7 +18,7 @@ from tenbridge.executor import MAX_WAIT_FRACTION
 from tenbridge.gateway.search.admission import MIN_LIMIT, MIN_LONG_LIMIT, AdmissionController
 from tenbridge.gateway.search.batching import Batcher, divide_by_length
 from tenbridge.gateway.search.coverage import check_coverage, count_required_sites, list_missing_sites
-from tenbridge.gateway.search.document_fetch import PREFETCH_DELAY_S, DocumentFetcher
+from tenbridge.gateway.search.document_fetch import DocumentFetcher
 from tenbridge.gateway.search.encoding import QueryEncoding
 from tenbridge.gateway.search.metrics import SearchMetrics
 from tenbridge.gateway.search.outcome import Outcome
@@ -83,7 +83,7 @@ class SearchEngine:
         self._min_coverage = consortium.settings.min_coverage
         self._responses = ResponseBuilder(network.identity.site, self._min_coverage)
         self.batcher = Batcher(self._start_batches)
-        self._fetcher = DocumentFetcher(network, consortium)
+        self._fetcher = DocumentFetcher(network, consortium, tasks)
         self._lag_meter = LoopLagMeter()
         self._encoding = QueryEncoding()
         self._slow_log = SlowSearchLog()
@@ -285,16 +285,10 @@ class SearchEngine:
             scatter.timer_lag_s = LONG_TURN_S
         # In a standing queue, backups add more delay through their messages than they save.
         result = scatter.send_requests(self.batcher.queue_delay_s < TARGET_DELAY_S)
-
-        def start_prefetch() -> None:
-            task = self._tasks.spawn(
-                self._fetcher.prefetch_documents(scatter, batch.limits), "prefetch documents"
-            )
-            result.add_done_callback(lambda _: task.cancel())
-
         if scope.options.defers_documents:
-            timer = asyncio.get_running_loop().call_later(PREFETCH_DELAY_S, start_prefetch)
-            result.add_done_callback(lambda _: timer.cancel())
+            result.add_done_callback(
+                self._fetcher.schedule_fetches(scatter, batch.limits, self.routes.max_round_trip_s)
+            )
         try:
             outcome = await result
         except asyncio.CancelledError:

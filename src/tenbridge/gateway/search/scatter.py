@@ -84,7 +84,7 @@ class Scatter(FlatFanout[SiteReply]):
         self._searched_sites = searched_sites
         self._required_count = required_count
         self._result: asyncio.Future[Outcome | None] = asyncio.get_running_loop().create_future()
-        self._replies: dict[str, SiteReply] = {}
+        self.replies: dict[str, SiteReply] = {}
         self._reply_event: asyncio.Event | None = None
         self._closure_revisions = dict(record.closure_revisions)
         self._bodies: dict[tuple[bool, bool, int], bytes] = {}
@@ -114,13 +114,13 @@ class Scatter(FlatFanout[SiteReply]):
 
     async def wait_for_reply(self, site: str) -> SiteReply:
         """Never returns if `site` fails."""
-        while site not in self._replies:
+        while site not in self.replies:
             self._reply_event = asyncio.Event()
             await self._reply_event.wait()
-        return self._replies[site]
+        return self.replies[site]
 
     def set_reply(self, site: str, reply: SiteReply) -> None:
-        self._replies[site] = reply
+        self.replies[site] = reply
         if self._reply_event is not None:
             self._reply_event.set()
 
@@ -221,7 +221,7 @@ class Scatter(FlatFanout[SiteReply]):
     def _merge_replies(self) -> Outcome:
         routes, tracked = self._context.routes, self.subrequests.values()
         results = SiteResults(
-            self._replies,
+            self.replies,
             {each.unit: each.failure for each in tracked if each.failure},
             self.end_times | {each.unit: each.end_time for each in tracked},
             {each.unit: each.attempt_count for each in tracked},
@@ -232,7 +232,7 @@ class Scatter(FlatFanout[SiteReply]):
         )
 
     def _has_all_needed_replies(self, searched_sites: frozenset[str]) -> bool:
-        return len(self._replies) >= self._record.confirmation_count and searched_sites.isdisjoint(
+        return len(self.replies) >= self._record.confirmation_count and searched_sites.isdisjoint(
             [*self.first_calls, *[subrequest.unit for subrequest in self.pending]]
         )
 
@@ -286,14 +286,14 @@ class Scatter(FlatFanout[SiteReply]):
                 routes.responsive_times[site] = now
 
     def _depends_on_pending(self) -> bool:
-        pending_sites, answered_sites = {subrequest.unit for subrequest in self.pending}, set(self._replies)
+        pending_sites, answered_sites = {subrequest.unit for subrequest in self.pending}, set(self.replies)
         if 0 < self._record.confirmation_count - len(answered_sites) <= len(pending_sites):
             return True
         if self._searched_sites is not None:
             pending_sites &= self._searched_sites
             answered_sites &= self._searched_sites
         # A site that has refused a part of the batch does not count for the last query.
-        partial_count = sum(self._replies[site].refused_count > 0 for site in answered_sites)
+        partial_count = sum(self.replies[site].refused_count > 0 for site in answered_sites)
         missing_count = self._required_count - len(answered_sites)
         return missing_count + partial_count > 0 and max(missing_count, 1) <= len(pending_sites)
 

@@ -47,6 +47,7 @@ class SiteRoutes:
         self._pinged_targets: set[Target] = set()
         self._distance_time = 0.0
         self.round_trips_s: defaultdict[str, float] = defaultdict(float)
+        self.max_round_trip_s = 0.0
         # A request to a farther node needs a backup.
         self.backup_round_trip_s = math.inf
         for site in consortium.sites:
@@ -81,7 +82,8 @@ class SiteRoutes:
         self._farthest_first.clear()
         self.round_trips_s |= {site: _measure_round_trip(route) for site, route in self._routes.items()}
         min_gain_s = max(self.policy.min_delay_s, MIN_BACKUP_GAIN_S)
-        self.backup_round_trip_s = (max(self.round_trips_s.values()) + min_gain_s) / 2
+        self.max_round_trip_s = max(self.round_trips_s.values())
+        self.backup_round_trip_s = (self.max_round_trip_s + min_gain_s) / 2
 
     def list_farthest_first(self, sites: tuple[str, ...]) -> list[tuple[str, Route]]:
         if (routes := self._farthest_first.get(sites)) is None:
