@@ -13,8 +13,10 @@ import os
 import random
 import sys
 import tempfile
+import threading
 import time
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from functools import partial
 from multiprocessing.connection import Connection
@@ -33,6 +35,7 @@ from benchmarks.parallel import PROCESS_CONTEXT, limit_blas_threads
 from benchmarks.preparation import prepare_cluster, wait_until_settled
 from benchmarks.profiles import STALL_FRACTION, Dataset
 from benchmarks.stalls.scan_meter import STUB_FILE_NAME, map_counter
+from benchmarks.workload import HOT_ID_COUNT, HOT_WRITE_SHARE
 from tenbridge.config import GatewayConfig, prepare_process
 from tenbridge.encoder.loading import load_encoder
 from tenbridge.index.hits import check_hit_block
@@ -64,6 +67,7 @@ LONG_USER_COUNT = 20
 BACKUP_SHARE = 2 / 7
 TIMEOUT_S = 0.95
 WARM_UP_S = 1.5
+PUT_THREAD_COUNT = 8
 
 _encode = msgspec.msgpack.Encoder().encode
 
@@ -90,16 +94,19 @@ def create_requests(directory: Path, dataset: Dataset, is_long: bool) -> list[Si
     for index in range(BATCH_COUNT):
         queries = generator.generate_queries(1 if is_long else BATCH_SIZES[index % len(BATCH_SIZES)])
         texts = [query.text for query in queries]
-        identifiers = tuple(find_identifiers(text).hashes for text in texts)
+        identifiers = [find_identifiers(text) for text in texts]
+        hashes = tuple(each.hashes for each in identifiers)
+        possible_hashes = tuple(each.possible_hashes for each in identifiers)
         batch = QueryBatch(
             model.version,
             model.sha256,
             encoder.encode_queries(texts).tobytes(),
             tuple(MAX_SHORT_K + 1 if is_long else query.k for query in queries),
             SearchOptions(defers_documents=True),
-            identifiers if any(identifiers) else (),
+            hashes if any(hashes) else (),
             tuple(encoder.lexical.parse_query(text).content for text in texts),
             b"%d" % (index % LONG_USER_COUNT) if is_long else b"",
+            possible_hashes if any(possible_hashes) else (),
         )
         origins = _encode([QueryOrigin(os.urandom(16), os.urandom(16), None) for _ in texts])
         requests.append(SiteRequest(batch, None, origins))
@@ -169,6 +176,18 @@ def run_load_process(
     uvloop.run(serve_windows())
 
 
+def send_puts(api: ClusterApi, texts: list[str], rate: float, end_time: float) -> None:
+    """Put single documents at the measured site. Half of them replace one of a few ids."""
+    generator, due_time = random.Random(0), time.monotonic()
+    with ThreadPoolExecutor(PUT_THREAD_COUNT) as executor:
+        while rate and (due_time := due_time + generator.expovariate(rate)) < end_time:
+            time.sleep(max(due_time - time.monotonic(), 0))
+            is_hot = generator.random() < HOT_WRITE_SHARE
+            document_id = f"hot-{generator.randrange(HOT_ID_COUNT)}" if is_hot else os.urandom(8).hex()
+            line = {"id": document_id, "text": generator.choice(texts)}
+            executor.submit(api.post_lines, api.cluster.sites[0], "/v1/documents", [line])
+
+
 def read_usage(pids: list[int], meter_directory: Path) -> Counter[str]:
     usage: Counter[str] = Counter()
     for pid in pids:
@@ -215,6 +234,7 @@ def parse_arguments() -> argparse.Namespace:
         default=[1],
         help="memory that a stub reads for each query instead of the scan; 0 runs the real scan",
     )
+    parser.add_argument("--puts", type=float, nargs="+", default=[0], help="single puts/s of the site")
     parser.add_argument("--uneven", action="store_true", help="let the stub checksum a varying size")
     parser.add_argument("--long", action="store_true", help="send searches of the long cost class")
     parser.add_argument("--stall-fraction", type=float, default=STALL_FRACTION)
@@ -243,9 +263,10 @@ def main() -> None:
         local = LocalCluster(str(Path(sys.executable).with_name("tenbridge")), directory, up_arguments, ())
         cleanup.callback(local.stop)
         cluster = local.start(arguments.stall_fraction, {})
-        with ClusterApi(cluster) as api:
-            prepare_cluster(api, directory, dataset, 2, load_bulk=True)
-            wait_until_settled(api)
+        api = cleanup.enter_context(ClusterApi(cluster))
+        prepare_cluster(api, directory, dataset, 2, load_bulk=True)
+        wait_until_settled(api)
+        texts = dataset.get_corpus().generate_texts(0, range(1 << 40, (1 << 40) + BATCH_COUNT))
         pids = [each.pid for each in cluster.processes if (each.role, each.site) == ("node", SITE)]
         process_count, requests = (
             arguments.load_processes,
@@ -264,19 +285,21 @@ def main() -> None:
             pipes.append(pipe)
         for pipe in pipes:
             pipe.recv()
-        for megabytes, rate in itertools.product(arguments.stub_megabytes, arguments.rates):
+        variants = itertools.product(arguments.stub_megabytes, arguments.puts, arguments.rates)
+        for megabytes, put_rate, rate in variants:
             stub_bytes[0] = int(megabytes * 2**20) * (-1 if arguments.uneven else 1)
             start_time = time.monotonic() + WARM_UP_S
             for seed, pipe in enumerate(pipes):
                 pipe.send(Window(rate / process_count, start_time, start_time + arguments.duration, seed))
+            end_time = start_time + arguments.duration
+            threading.Thread(target=send_puts, args=(api, texts, put_rate, end_time)).start()
             time.sleep(WARM_UP_S)
             start_usage = read_usage(pids, meter_directory)
-            time.sleep(start_time + arguments.duration - time.monotonic())
+            time.sleep(end_time - time.monotonic())
             usage = read_usage(pids, meter_directory) - start_usage
             results = [result for pipe in pipes for result in pipe.recv()]
-            print(
-                f"stub_mb={megabytes:g}", format_window(rate, arguments.duration, usage, results), flush=True
-            )
+            figures = format_window(rate, arguments.duration, usage, results)
+            print(f"stub_mb={megabytes:g} puts={put_rate:g} {figures}", flush=True)
 
 
 if __name__ == "__main__":

@@ -5,6 +5,7 @@ A negative `stub_bytes` selects the stub of uneven cost.
 """
 
 import ctypes
+import importlib.util
 import math
 import mmap
 import os
@@ -102,3 +103,25 @@ def install_meter(directory: Path, cores_per_node: int) -> None:
             scan_ns[0] += elapsed_ns
 
     PreparedScan.search = search_with_meter
+    if importlib.util.find_spec("tenbridge.node.search.short_scans"):
+        install_pool_meter(stub_bytes, scan_ns)
+
+
+def install_pool_meter(stub_bytes: memoryview, scan_ns: memoryview) -> None:
+    """The native threads cannot run a stub, so those scans take the path of a failed task."""
+    from tenbridge.node.search.short_scans import ShortScanPool
+
+    submit_scan = ShortScanPool.submit_scan
+
+    def submit_with_meter(*arguments):
+        if stub_bytes[0]:
+            raise NotImplementedError
+
+        def record_time() -> None:
+            scan_ns[0] += int(1e9 * tasks.pop().measure_cpu_time())
+            arguments[-1]()
+
+        tasks = [submit_scan(*arguments[:-1], record_time)]
+        return tasks[0]
+
+    ShortScanPool.submit_scan = submit_with_meter

@@ -33,43 +33,43 @@ def test_short_search_is_answered_without_a_thread_or_timer(indexed_shards, monk
     asyncio.run(run_search())
 
 
-def test_scan_beyond_its_time_limit_moves_to_the_short_and_then_the_long_threads(indexed_shards, monkeypatch):
-    calls, search = [], PreparedScan.search
+def limit_searches(monkeypatch, min_time_limit_s):
+    """A search with a lower time limit times out. Return each call's thread and limit."""
+    calls, list_arguments = [], PreparedScan.list_arguments
 
-    def search_slowly(scan, queries, limits, lexical=None, time_limit_s=math.inf):
+    def list_limited_arguments(scan, queries, limits, lexical, time_limit_s):
         calls.append((threading.current_thread() is threading.main_thread(), time_limit_s))
-        if time_limit_s < 1:
+        if time_limit_s < min_time_limit_s:
             raise TimeoutError
-        return search(scan, queries, limits, lexical)
-
-    async def run_search():
-        node = Node(indexed_shards, 0)
-        monkeypatch.setattr(PreparedScan, "search", search_slowly)
-        node.check_reply(await node.start_search().future)
+        return list_arguments(scan, queries, limits, lexical, time_limit_s)
 
     use_event_loop(monkeypatch)
-    asyncio.run(run_search())
-    assert calls[:2] == [(True, local.MAX_LOOP_HOLD_S), (False, local.MAX_SHORT_SCAN_S)]
+    monkeypatch.setattr(PreparedScan, "list_arguments", list_limited_arguments)
+    return calls
+
+
+def test_scan_beyond_its_time_limit_moves_to_the_pool_and_then_the_long_threads(indexed_shards, monkeypatch):
+    async def run_search():
+        node = Node(indexed_shards, 0)
+        calls = limit_searches(monkeypatch, 1)
+        node.check_reply(await node.start_search().future)
+        return calls
+
+    calls = asyncio.run(run_search())
+    assert calls[:2] == [(True, local.MAX_LOOP_HOLD_S), (True, local.MAX_SHORT_SCAN_S)]
     assert len(calls) == 3 and not calls[2][0]
 
 
 def test_scan_that_exceeds_the_timeout_is_stopped(indexed_shards, monkeypatch):
-    time_limits_s = []
-
-    def search_forever(scan, queries, limits, lexical=None, time_limit_s=math.inf):
-        time_limits_s.append(time_limit_s)
-        raise TimeoutError
-
     async def run_search():
         node = Node(indexed_shards, 0)
-        monkeypatch.setattr(PreparedScan, "search", search_forever)
+        calls = limit_searches(monkeypatch, math.inf)
         for peer in node.network.sites["site-00"]:
             peer.handler = lambda _: ShardReply(failure="timeout")
-        return await node.start_search(timeout_s=30).future
+        assert (await node.start_search(timeout_s=30).future).failure == "incomplete"
+        assert len(calls) == 3 and calls[2][1] <= 60
 
-    use_event_loop(monkeypatch)
-    assert asyncio.run(run_search()).failure == "incomplete"
-    assert len(time_limits_s) == 3 and time_limits_s[2] <= 60
+    asyncio.run(run_search())
 
 
 def test_stall_before_a_short_scan_is_hedged_and_cancelled(indexed_shards, monkeypatch):

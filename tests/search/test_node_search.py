@@ -132,8 +132,12 @@ class Node:
         return [request for peer in self.network.sites["site-00"] for request in peer.requests]
 
 
-def use_scan_threads(monkeypatch):
+def use_scan_pool(monkeypatch):
     monkeypatch.setattr(costs, "MAX_LOOP_SCAN_S", -1)
+
+
+def use_scan_threads(monkeypatch):
+    monkeypatch.setattr(local, "_get_short_scan", lambda batch, plan: None)
 
 
 def use_event_loop(monkeypatch):
@@ -144,7 +148,7 @@ def use_event_loop(monkeypatch):
     monkeypatch.setattr(local, "MAX_LOOP_HOLD_S", 0.2)
 
 
-@pytest.fixture(params=[use_event_loop, use_scan_threads])
+@pytest.fixture(params=[use_event_loop, use_scan_pool, use_scan_threads])
 def run_scenario(indexed_shards, monkeypatch, request):
     request.param(monkeypatch)
     # After a scan that a loaded machine delays, the node would route the next search to its peers.

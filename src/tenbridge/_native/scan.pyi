@@ -1,5 +1,7 @@
 """Vector scans. Arrays must be C-contiguous; inconsistent sizes raise ValueError."""
 
+from collections.abc import Callable
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -52,6 +54,44 @@ def search(
     Only with it, the further arguments apply (`scan_source/hybrid.h`), and TimeoutError may be raised.
     Raises LookupError(shard, row) if a vector that it reads does not match its checksum.
     """
+
+class ScanTask:
+    """A search in a `ScanPool`. Once it has finished, `service_s` is the time that it has had in threads."""
+
+    @property
+    def finish_tag(self) -> float: ...
+    @property
+    def service_s(self) -> float: ...
+    def cancel(self) -> None: ...
+    def measure_cpu_time(self) -> float: ...
+    def measure_queue_delay(self) -> float:
+        """Return the wait behind other tasks. One that does not start beside an idle thread has none."""
+    def get_block(self) -> bytes | None:
+        """Return None if the finished task has waited too long. Raises like `search`."""
+
+class ScanPool:
+    """Threads that run searches without the GIL. They start with the first, and share a batch by queries."""
+
+    def __new__(cls, thread_count: int, /) -> ScanPool: ...
+    @property
+    def idle_thread_count(self) -> int: ...
+    def fileno(self) -> int:
+        """Return a descriptor that is readable while `run_callbacks` has work."""
+    def submit_search(
+        self,
+        arguments: tuple[object, ...],
+        callback: Callable[[], None],
+        previous_tag: float,
+        expected_s: float,
+        max_wait_s: float,
+        /,
+    ) -> ScanTask | None:
+        """`arguments` are those of `search`. Return None if the task would wait for more than `max_wait_s`.
+
+        Tasks run in the order of their `finish_tag`. `previous_tag` is that of the same caller's last task.
+        """
+    def run_callbacks(self) -> None:
+        """Call the callbacks of the finished tasks. After an exception, the remaining ones stay due."""
 
 def assign_lists(
     dimension: int,

@@ -59,6 +59,11 @@ class FanoutDriver(Fanout[UnitT], Generic[UnitT, ReplyT]):
         else:
             self.report_result()
 
+    def resume_fanout(self, start_time: float, due_time: float) -> None:
+        """Take over first attempts that have run since `start_time`, in a timer for `due_time`."""
+        self.send_first_attempts(start_time)
+        self._handle_timer(due_time)
+
     def stop_fanout(self) -> None:
         if self._timer is not None:
             self._timer.cancel()

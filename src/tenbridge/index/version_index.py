@@ -6,7 +6,7 @@ import secrets
 from collections.abc import Callable, Mapping, Sequence
 from itertools import takewhile
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -89,16 +89,27 @@ class PreparedScan(NamedTuple):
         Raises TimeoutError instead of exceeding `time_limit_s`. A vector search cannot be interrupted, so it
         starts only if its expected time fits.
         """
-        if lexical is None and self.estimate_seconds(limits) > time_limit_s:
-            raise TimeoutError(f"the search needs more than time_limit_s={time_limit_s}")
-        shards, segments, seconds, exact_seconds, dimension, _, miss_share = self
-        options = seconds - exact_seconds, exact_seconds, miss_share, time_limit_s
+        arguments = self.list_arguments(queries, limits, lexical, time_limit_s)
         try:
-            return scan.search(shards, segments, queries, dimension, limits, lexical, *options)[0]
+            return scan.search(*arguments)[0]
         except ValueError as error:
             raise InvalidRequestError(str(error)) from error
         except LookupError as error:
             raise InvalidVectorError(*error.args) from None
+
+    def list_arguments(
+        self,
+        queries: bytes | memoryview,
+        limits: tuple[int, ...],
+        lexical: LexicalSearch | None,
+        time_limit_s: float,
+    ) -> tuple[Any, ...]:
+        """Return the arguments of the native search. Raises TimeoutError, as `search` describes."""
+        if lexical is None and self.estimate_seconds(limits) > time_limit_s:
+            raise TimeoutError(f"the search needs more than time_limit_s={time_limit_s}")
+        shards, segments, seconds, exact_seconds, dimension, _, miss_share = self
+        options = seconds - exact_seconds, exact_seconds, miss_share, time_limit_s
+        return (shards, segments, queries, dimension, limits, lexical, *options)
 
     def estimate_seconds(self, limits: Sequence[int], segment_factor: float = 1.0) -> float:
         """`seconds_per_query` applies to limits up to CALIBRATED_RANK, and to any limit of an exact scan."""

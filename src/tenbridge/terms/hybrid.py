@@ -16,7 +16,9 @@ def plan_lexical_search(
     terms: Sequence[bytes],
     limits: tuple[int, ...],
 ) -> LexicalSearch:
+    return LexicalSearch(postings, tuple(terms), (choose_dense_limit(snapshots),) * len(limits))
+
+
+def choose_dense_limit(snapshots: Collection[RowSnapshot]) -> int:
     live_count = sum([rows.live_count for rows in snapshots])
-    if live_count <= MAX_RESCORED_ROWS:
-        return LexicalSearch(postings, tuple(terms), (live_count + 1,) * len(limits))
-    return LexicalSearch(postings, tuple(terms), (CALIBRATED_RANK,) * len(limits))
+    return live_count + 1 if live_count <= MAX_RESCORED_ROWS else CALIBRATED_RANK

@@ -130,6 +130,7 @@ def delay_scans():
         return (yield from find_hits(self, batch))
 
     ShardScan.find_hits = find_hits_slowly
+    ShardScan.limit_time = lambda *_: None
 
 
 def simulate_low_disk():

@@ -1,12 +1,7 @@
 /* One call searches the segments and the tails of several shards, and returns the hit block. */
-#include "bindings.h"
+#include "search_call.h"
 
 enum { MAX_IDLE_WORKSPACES = 32 };
-
-typedef struct {
-    Workspace *dense;
-    HybridWorkspace *hybrid;
-} Workspaces;
 
 /* Guarded by the GIL. Reuse avoids page faults, and the last one released is the likeliest to be cached. */
 static Workspaces idle_workspaces[MAX_IDLE_WORKSPACES];
@@ -17,7 +12,7 @@ static void destroy_workspaces(Workspaces workspaces) {
     if (workspaces.hybrid) destroy_hybrid_workspace(workspaces.hybrid);
 }
 
-static bool acquire_workspaces(Workspaces *workspaces) {
+bool acquire_workspaces(Workspaces *workspaces) {
     *workspaces = idle_workspace_count ? idle_workspaces[--idle_workspace_count]
                                        : (Workspaces){create_workspace(), create_hybrid_workspace()};
     if (workspaces->dense && workspaces->hybrid) return true;
@@ -25,7 +20,7 @@ static bool acquire_workspaces(Workspaces *workspaces) {
     return PyErr_NoMemory();
 }
 
-static void release_workspaces(Workspaces workspaces) {
+void release_workspaces(Workspaces workspaces) {
     if (idle_workspace_count < MAX_IDLE_WORKSPACES) idle_workspaces[idle_workspace_count++] = workspaces;
     else destroy_workspaces(workspaces);
 }
@@ -92,50 +87,66 @@ static bool check_status(SearchStatus status) {
     return status == SEARCH_OK;
 }
 
-/* Without queries in `batch`, ranks by the inner product. */
-static SearchStatus run_searches(const HybridIndex *index, const LexicalBatch *batch, Ranking *rankings, size_t count) {
+bool parse_search_call(PyObject *arguments, SearchCall *call) {
+    PyObject *shards, *segments, *limits, *lexical = Py_None;
+    VectorSearch *vectors = &call->vectors;
+    HybridIndex *index = &call->index;
+    *call = (SearchCall){.time_limit = INFINITY};
+    if (!PyArg_ParseTuple(arguments, "O!O!y*nO!|Offfd", &PyTuple_Type, &shards, &PyTuple_Type, &segments,
+                          &call->queries, &vectors->dimension, &PyTuple_Type, &limits, &lexical,
+                          &index->segment_seconds, &index->exact_seconds, &index->miss_share, &call->time_limit))
+        return false;
+    size_t count = call->query_count = PyTuple_GET_SIZE(limits);
+    return check_dimension(vectors->dimension) && parse_shards(shards, vectors) && parse_segments(segments, vectors) &&
+           check_components("queries", &call->queries, count * vectors->dimension) &&
+           (lexical == Py_None ||
+            parse_lexical_batch(lexical, vectors->shards, vectors->shard_count, count, &call->batch)) &&
+           (call->rankings = create_rankings(call->queries.buf, vectors->dimension, limits));
+}
+
+SearchResult run_queries(const SearchCall *call, size_t start, size_t stop, TermPart *parts, Workspaces workspaces,
+                         double time_limit) {
+    VectorSearch vectors = call->vectors;
+    HybridIndex index = call->index;
+    vectors.workspace = workspaces.dense;
+    index.vectors = &vectors, index.workspace = workspaces.hybrid, index.deadline = read_clock() + time_limit;
+    index.parts = parts, index.part_count = call->batch.part_count;
     SearchStatus status = SEARCH_OK;
-    if (!batch->queries) search_vectors(index->vectors, rankings, count);
-    for (size_t i = 0; batch->queries && i < count && status == SEARCH_OK; i++)
-        status = rank_hybrid(index, &batch->queries[i], &rankings[i]);
-    return status;
+    if (!call->batch.queries) search_vectors(&vectors, call->rankings + start, stop - start);
+    for (size_t i = start; call->batch.queries && i < stop && status == SEARCH_OK; i++)
+        status = rank_hybrid(&index, &call->batch.queries[i], &call->rankings[i]);
+    size_t size = finish_rankings(call->rankings + start, stop - start) - sizeof(uint32_t);
+    return (SearchResult){status, size, vectors.counters};
+}
+
+PyObject *create_hit_block(const SearchCall *call, SearchResult result) {
+    if (!check_lexical_batch(&call->batch) || !check_vectors(call->rankings, call->query_count) ||
+        !check_status(result.status))
+        return NULL;
+    PyObject *block = PyBytes_FromStringAndSize(NULL, sizeof(uint32_t) + result.size);
+    if (block) write_hit_block(call->rankings, call->query_count, PyBytes_AS_STRING(block));
+    return block;
+}
+
+void release_search_call(SearchCall *call) {
+    PyMem_Free(call->rankings);
+    PyMem_Free(call->batch.parts);
+    PyMem_Free(call->batch.queries);
+    PyBuffer_Release(&call->queries);
 }
 
 PyObject *bind_search(PyObject *Py_UNUSED(module), PyObject *arguments) {
-    PyObject *shards, *segments, *limits, *lexical = Py_None, *result = NULL;
-    Py_buffer queries;
-    VectorSearch vectors;
-    HybridIndex index = {.vectors = &vectors};
-    double time_limit = INFINITY;
-    if (!PyArg_ParseTuple(arguments, "O!O!y*nO!|Offfd", &PyTuple_Type, &shards, &PyTuple_Type, &segments, &queries,
-                          &vectors.dimension, &PyTuple_Type, &limits, &lexical, &index.segment_seconds,
-                          &index.exact_seconds, &index.miss_share, &time_limit))
-        return NULL;
-    index.deadline = read_clock() + time_limit;
-    size_t query_count = PyTuple_GET_SIZE(limits);
-    Ranking *rankings = NULL;
-    LexicalBatch batch = {0};
+    PyObject *value = NULL;
+    SearchCall call;
     Workspaces workspaces;
-    if (check_dimension(vectors.dimension) && parse_shards(shards, &vectors) && parse_segments(segments, &vectors) &&
-        check_components("queries", &queries, query_count * vectors.dimension) &&
-        (lexical == Py_None || parse_lexical_batch(lexical, vectors.shards, vectors.shard_count, query_count, &batch)) &&
-        (rankings = create_rankings(queries.buf, vectors.dimension, limits)) && acquire_workspaces(&workspaces)) {
-        vectors.workspace = workspaces.dense, vectors.counters = (Counters){0};
-        index.workspace = workspaces.hybrid, index.parts = batch.parts, index.part_count = batch.part_count;
+    if (parse_search_call(arguments, &call) && acquire_workspaces(&workspaces)) {
         PyThreadState *thread = PyEval_SaveThread();
-        SearchStatus status = run_searches(&index, &batch, rankings, query_count);
-        size_t size = finish_rankings(rankings, query_count);
+        SearchResult result = run_queries(&call, 0, call.query_count, call.batch.parts, workspaces, call.time_limit);
         PyEval_RestoreThread(thread);
         release_workspaces(workspaces);
-        PyObject *block = NULL;
-        if (check_lexical_batch(&batch) && check_vectors(rankings, query_count) && check_status(status))
-            block = PyBytes_FromStringAndSize(NULL, size);
-        if (block) write_hit_block(rankings, query_count, PyBytes_AS_STRING(block));
-        result = Py_BuildValue("NKK", block, vectors.counters.scanned_count, vectors.counters.reranked_count);
+        value = Py_BuildValue("NKK", create_hit_block(&call, result), result.counters.scanned_count,
+                              result.counters.reranked_count);
     }
-    PyMem_Free(rankings);
-    PyMem_Free(batch.parts);
-    PyMem_Free(batch.queries);
-    PyBuffer_Release(&queries);
-    return result;
+    release_search_call(&call);
+    return value;
 }

@@ -42,8 +42,8 @@ PyMODINIT_FUNC PyInit_scan(void) {
     for (size_t i = 0; !kernels; i++)
         if (all_kernels[i]->is_supported()) kernels = all_kernels[i];
     PyObject *module = PyModule_Create(&definition);
-    if (module &&
-        (PyModule_AddType(module, &shard_view_type) < 0 || PyModule_AddType(module, &segment_view_type) < 0))
-        Py_CLEAR(module);
+    PyTypeObject *types[] = {&shard_view_type, &segment_view_type, &scan_pool_type, &scan_task_type};
+    for (size_t i = 0; module && i < Py_ARRAY_LENGTH(types); i++)
+        if (PyModule_AddType(module, types[i]) < 0) Py_CLEAR(module);
     return module;
 }

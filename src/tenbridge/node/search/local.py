@@ -11,15 +11,17 @@ from itertools import pairwise
 
 from msgspec.structs import replace
 
+from tenbridge._native import scan as native
 from tenbridge.clock import read_clock
 from tenbridge.errors import TenbridgeError
-from tenbridge.executor import TIME_SLICE_S, Job, ScanExecutor
+from tenbridge.executor import MAX_WAIT_FRACTION, TIME_SLICE_S, Job, ScanExecutor
 from tenbridge.fanout.state import classify_error
 from tenbridge.index.version_index import InvalidVectorError
 from tenbridge.node.search.costs import LoopBudget, ScanCosts
 from tenbridge.node.search.documents import read_hit_documents, select_documents
 from tenbridge.node.search.merging import join_queries, merge_shards
 from tenbridge.node.search.planning import SearchPlan, plan_search
+from tenbridge.node.search.short_scans import ShortScan, ShortScanPool
 from tenbridge.node.state.shards import LocalShards
 from tenbridge.node.state.verification import verify_vectors
 from tenbridge.protocol.search import (
@@ -60,9 +62,10 @@ MAX_LOOP_INDEXED_BYTES = 8 * 1024
 class LocalAttempt:
     """A router's callback for `start_search`. It holds an immediate reply, and passes a later one on."""
 
-    __slots__ = ("executor", "jobs", "reply", "report")
+    __slots__ = ("executor", "jobs", "reply", "report", "task")
 
     def __init__(self) -> None:
+        self.task: native.ScanTask | None = None
         self.executor: ScanExecutor | None = None
         self.jobs: list[Job[BatchHits]] = []
         self.reply: ShardReply | None = None
@@ -75,9 +78,15 @@ class LocalAttempt:
         else:
             report(reply)
 
+    @property
+    def is_submitted(self) -> bool:
+        """Whether the scan has reached the queue of some threads."""
+        return self.task is not None or bool(self.jobs)
+
     def measure_scan_time(self) -> float:
         """Return the CPU time that the scan has had in threads."""
-        return sum([job.measure_cpu_time() for job in self.jobs])
+        task_s = 0.0 if self.task is None else self.task.measure_cpu_time()
+        return task_s + sum([job.measure_cpu_time() for job in self.jobs])
 
     def measure_queue_delay(self, now: float) -> float:
         """Return the wait behind other scans. A job that does not start beside an idle thread is stalled."""
@@ -86,7 +95,7 @@ class LocalAttempt:
             job.measure_wait(now) if is_busy and not job.measure_cpu_time() else job.queue_delay_s
             for job in self.jobs
         ]
-        return max(delays_s, default=0.0)
+        return max(delays_s, default=0.0) + (0.0 if self.task is None else self.task.measure_queue_delay())
 
 
 class LocalSearcher:
@@ -98,6 +107,7 @@ class LocalSearcher:
         self._loop_budget = LoopBudget()
         self._verification: asyncio.Task[None] | None = None
         core_count = min(len(os.sched_getaffinity(0)), MAX_SCAN_THREADS)
+        self.pool = ShortScanPool(core_count)
         self.executors = [
             # A short search that waits delays every bank's answer, and a replica may be idle.
             ScanExecutor(core_count, allows_late_start=False)
@@ -154,31 +164,25 @@ class LocalSearcher:
 
     def scan_in_loop(self, request: ShardRequest, plan: SearchPlan, deadline: float) -> ShardReply | None:
         """Return None if a thread must run the scan. That also handles the errors, which recur there."""
-        batch, scan, start_time = request.batch, plan.scan, read_clock()
+        batch, start_time = request.batch, read_clock()
         if (
-            scan is None
-            or start_time >= deadline
-            or not _is_single_step(batch)
-            or _needs_documents(batch, plan.released_fields, MAX_LOOP_HOLD_S)
+            start_time >= deadline
+            or (scan := _get_short_scan(batch, plan)) is None
             or not self._loop_budget.admit_scan(self.costs.estimate_seconds(batch), start_time)
         ):
             return None
-        hits = None
         try:
-            plan.loop_scan = plan.loop_scan or scan.limit_time(MAX_LOOP_HOLD_S, MAX_LOOP_INDEXED_BYTES)
-            if plan.loop_scan is not None:
-                next(plan.loop_scan.find_hits(batch))
-        except StopIteration as stop:
-            hits = stop.value
+            lexical = scan.create_lexical_search(batch)
+            block = scan.index_scan.search(batch.vectors, batch.limits, lexical, MAX_LOOP_HOLD_S)
         except (TimeoutError, TenbridgeError, InvalidVectorError):
-            pass
+            block = None
         duration_s = read_clock() - start_time
         self._loop_budget.charge_scan(duration_s)
-        if hits is None:
+        if block is None:
             return None
         self.costs.record_scan(batch, duration_s)
         self.count_scans(request, plan)
-        return self.create_reply(plan, hits, 0.0)
+        return self.create_reply(plan, BatchHits(block), 0.0)
 
 
 class _LocalSearch:
@@ -194,6 +198,7 @@ class _LocalSearch:
         self._deadline = deadline
         self._report: Callable[[ShardReply], None] | None = report
         self._confirmation: asyncio.Task[None] | None = None
+        self._task: native.ScanTask | None = None
         self._jobs: list[Job[BatchHits]] = []
         self._results: dict[int, BatchHits] = {}
         self._queue_delay_s = math.inf
@@ -211,7 +216,9 @@ class _LocalSearch:
                 )
             )
         else:
-            self._submit_scan(plan, plan.scan)
+            self._searcher.count_scans(self._request, plan)
+            self._snapshot_time = read_clock()
+            self._submit_scan(plan, plan.scan, may_use_pool=True)
 
     def cancel(self) -> None:
         # The caller refers to this search, so `_report` would keep both for the garbage collector.
@@ -229,6 +236,9 @@ class _LocalSearch:
         if self._confirmation is not None:
             self._confirmation.cancel()
             self._confirmation = None
+        if self._task is not None:
+            self._task.cancel()
+            self._task = None
         for job in self._jobs:
             job.cancel()
 
@@ -243,24 +253,72 @@ class _LocalSearch:
             self._confirmation = None
             self._plan_again(confirmed_shards + shards)
 
-    def _submit_scan(self, plan: SearchPlan, scan: ShardScan) -> None:
+    def _submit_scan(self, plan: SearchPlan, scan: ShardScan, *, may_use_pool: bool) -> None:
         searcher, batch = self._searcher, self._request.batch
-        searcher.count_scans(self._request, plan)
-        self._snapshot_time, executor = read_clock(), searcher.select_executor(batch)
+        executor = searcher.select_executor(batch)
         expected_s = searcher.costs.estimate_seconds(batch) if _is_single_step(batch) else 0.0
-        batches = _divide_batch(batch, scan, expected_s, executor.thread_count)
         self._is_last_stage = executor is not searcher.executors[CostClass.SHORT]
         if self._is_last_stage:
             scan = self._limit_to_timeout(scan)
         else:
             is_divisible = self._count_shard_parts() > 1
-            if is_divisible and len(batches) == 1 and expected_s > MAX_UNDIVIDED_SCAN_S:
+            if is_divisible and len(batch.limits) == 1 and expected_s > MAX_UNDIVIDED_SCAN_S:
                 self._submit_long_scan(plan, scan)
                 return
             time_limit_s = MAX_UNDIVIDED_SCAN_S if is_divisible else MAX_SHORT_SCAN_S
-            scan = dataclasses.replace(scan, time_limit_s=max(time_limit_s, SLOW_SCAN_FACTOR * expected_s))
+            time_limit_s = max(time_limit_s, SLOW_SCAN_FACTOR * expected_s)
+            if may_use_pool and (short_scan := _get_short_scan(batch, plan)) is not None:
+                self._submit_task(plan, scan, short_scan, expected_s, time_limit_s)
+                return
+            scan = dataclasses.replace(scan, time_limit_s=time_limit_s)
+        batches = _divide_batch(batch, scan, expected_s, executor.thread_count)
         parts = [(part, scan, expected_s and searcher.costs.estimate_seconds(part)) for part in batches]
         self._submit_parts(plan, executor, parts, join_queries)
+
+    def _submit_task(
+        self, plan: SearchPlan, scan: ShardScan, short_scan: ShortScan, expected_s: float, time_limit_s: float
+    ) -> None:
+        request, max_wait_s = self._request, MAX_WAIT_FRACTION * (self._deadline - self._snapshot_time)
+        callback = partial(self._collect_task, plan, scan)
+        try:
+            self._task = task = self._searcher.pool.submit_scan(
+                short_scan,
+                request.batch,
+                request.calling_site,
+                expected_s,
+                max_wait_s,
+                time_limit_s,
+                callback,
+            )
+        except Exception as error:
+            self._repeat_task(plan, scan, error)
+            return
+        if task is None:
+            self._send_reply(ShardReply(failure="overloaded"))
+        elif isinstance(self._report, LocalAttempt):
+            self._report.task = task
+
+    def _collect_task(self, plan: SearchPlan, scan: ShardScan) -> None:
+        task, self._task = self._task, None
+        assert task is not None
+        self._queue_delay_s = delay_s = task.measure_queue_delay()
+        try:
+            block = task.get_block()
+        except Exception as error:
+            self._repeat_task(plan, scan, error)
+            return
+        if block is None:
+            self._send_reply(ShardReply(queue_delay_s=delay_s, failure="overloaded"))
+        else:
+            self._searcher.costs.record_scan(self._request.batch, task.service_s)
+            self._send_reply(self._searcher.create_reply(plan, BatchHits(block), delay_s))
+
+    def _repeat_task(self, plan: SearchPlan, scan: ShardScan, error: Exception) -> None:
+        """Any other error than a timeout recurs in a job, which handles it."""
+        if isinstance(error, TimeoutError):
+            self._submit_long_scan(plan, scan)
+        else:
+            self._submit_scan(plan, scan, may_use_pool=False)
 
     def _limit_to_timeout(self, scan: ShardScan) -> ShardScan:
         """Nothing else stops a search of the index. Its own estimates may be too high, hence the factor."""
@@ -268,7 +326,10 @@ class _LocalSearch:
 
     def _count_shard_parts(self) -> int:
         """Only the postings are divided, so a dense search gains nothing."""
-        idle_count = self._searcher.executors[CostClass.LONG].idle_thread_count
+        searcher = self._searcher
+        idle_count = min(
+            searcher.executors[CostClass.LONG].idle_thread_count, searcher.pool.idle_thread_count
+        )
         return max(min(idle_count, MAX_SHARD_PARTS), 1) if self._request.batch.scored_terms else 1
 
     def _submit_long_scan(self, plan: SearchPlan, scan: ShardScan) -> None:
@@ -358,6 +419,19 @@ def _is_single_step(batch: QueryBatch) -> bool:
     """Return whether the scan is one search of the index, which obeys a time limit."""
     options = batch.options
     return not (batch.identifiers or options.exact or options.selection is not None)
+
+
+def _get_short_scan(batch: QueryBatch, plan: SearchPlan) -> ShortScan | None:
+    """Return None unless the whole search is one native call."""
+    if plan.scan is None or not _is_single_step(batch) or _needs_documents(batch, plan.released_fields, 0.0):
+        return None
+    if plan.short_scan is None:
+        try:
+            scan = plan.scan.limit_time(MAX_LOOP_HOLD_S, MAX_LOOP_INDEXED_BYTES)
+        except TenbridgeError:
+            return None
+        plan.short_scan = None if scan is None else ShortScan(scan)
+    return plan.short_scan
 
 
 def _needs_documents(batch: QueryBatch, released_fields: frozenset[str] | None, scan_s: float) -> bool:

@@ -5,6 +5,7 @@ from operator import attrgetter
 
 from tenbridge.clock import read_clock
 from tenbridge.fanout.state import combine_failures
+from tenbridge.node.search.short_scans import ShortScan
 from tenbridge.node.state.snapshot import NodeSnapshot
 from tenbridge.protocol.policy import ShareFilter
 from tenbridge.protocol.search import Failure, QueryBatch, ShardRequest
@@ -23,7 +24,7 @@ class SearchPlan:
     """`shards` can serve now, `unconfirmed_shards` must confirm their log first, and the rest have `failure`.
 
     `scan` is None for a version probe. `released_fields` is None for whole documents.
-    `loop_scan` caches the variant of `scan` for the event loop.
+    `short_scan` caches the variant of `scan` that is one native call.
     """
 
     shards: tuple[int, ...] = ()
@@ -32,7 +33,7 @@ class SearchPlan:
     needs_lease: bool = False
     superseding_record: Signed | None = None
     scan: ShardScan | None = None
-    loop_scan: ShardScan | None = None
+    short_scan: ShortScan | None = None
     released_fields: frozenset[str] | None = None
     share_filter: ShareFilter = ()
     leases: list[ReadLease] = field(default_factory=list)

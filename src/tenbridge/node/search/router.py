@@ -125,20 +125,90 @@ class ShardRoutes:
         A node that scans all shards in its event loop needs no fan-out.
         """
         (shards, route), target, started_scan = self.routes[0], self.local_target, None
+        relative_cost = self.compute_relative_cost(request.batch)
         if len(self.routes) == 1 and request.batch.limits and route.select_target(now) is target:
             attempt = LocalAttempt()
             cancel = self.searcher.start_search(replace(request, shards=shards), deadline, attempt)
             if attempt.reply is not None and attempt.reply.failure is None:
-                route.request_count += 1
-                route.record_reply(target, now, read_clock(), 1.0)
-                self._queue_delay_s *= 1 - _SMOOTHING
+                self.record_own_reply(route, attempt.reply, now, relative_cost)
                 report(attempt.reply)
                 return None
             started_scan = attempt, cancel
+            if attempt.task is not None:
+                arguments = (request, deadline, report, started_scan, on_progress)
+                return _PooledSearch(self, relative_cost, now, *arguments).cancel
         shard_routes = self.probe_routes if request.batch.is_version_probe else self.routes
-        search = SiteSearch(self, shard_routes, request, deadline, report, started_scan, on_progress)
+        search = SiteSearch(
+            self, shard_routes, request, deadline, report, started_scan, on_progress, relative_cost
+        )
         search.start_fanout(now)
         return search.stop_fanout
+
+    def record_own_reply(
+        self, route: Route, reply: ShardReply, start_time: float, relative_cost: float
+    ) -> None:
+        """Record the success of a search without a fan-out."""
+        route.request_count += 1
+        route.record_reply(self.local_target, start_time, read_clock(), relative_cost)
+        self.record_queue_delay(reply.queue_delay_s)
+
+
+class _PooledSearch:
+    """Waits for the own scan of all shards. It becomes a `SiteSearch` only if that is late or fails."""
+
+    __slots__ = (
+        "_arguments",
+        "_cancel_search",
+        "_relative_cost",
+        "_routes",
+        "_shard_routes",
+        "_start_time",
+        "_timer",
+    )
+
+    def __init__(
+        self,
+        routes: ShardRoutes,
+        relative_cost: float,
+        now: float,
+        request: ShardRequest,
+        deadline: float,
+        report: Callable[[ShardReply], None],
+        started_scan: tuple[LocalAttempt, Callable[[], None]],
+        on_progress: Callable[[], None] | None,
+    ) -> None:
+        self._routes, self._shard_routes = routes, routes.routes
+        self._relative_cost, self._start_time = relative_cost, now
+        self._arguments = request, deadline, report, started_scan, on_progress
+        attempt, self._cancel_search = started_scan
+        attempt.report = self._receive_reply
+        delay_s = min(routes.routes[0][1].compute_hedge_delay(relative_cost), max(deadline - now, 0.0))
+        self._timer = asyncio.get_running_loop().call_later(delay_s, self._handle_timer, now + delay_s)
+
+    def cancel(self) -> None:
+        self._timer.cancel()
+        self._arguments[3][0].report = None
+        self._cancel_search()
+
+    def _receive_reply(self, reply: ShardReply) -> None:
+        _, _, report, (attempt, _), _ = self._arguments
+        self._timer.cancel()
+        if reply.failure is None:
+            self._routes.record_own_reply(
+                self._shard_routes[0][1], reply, self._start_time, self._relative_cost
+            )
+            report(reply)
+        else:
+            attempt.reply = reply
+            self._create_fanout().start_fanout(read_clock())
+
+    def _handle_timer(self, due_time: float) -> None:
+        self._create_fanout().resume_fanout(self._start_time, due_time)
+
+    def _create_fanout(self) -> "SiteSearch":
+        search = SiteSearch(self._routes, self._shard_routes, *self._arguments, self._relative_cost)
+        self._cancel_search = search.stop_fanout
+        return search
 
 
 class SiteSearch(FanoutDriver[Shards, ShardReply]):
@@ -157,11 +227,11 @@ class SiteSearch(FanoutDriver[Shards, ShardReply]):
         report: Callable[[ShardReply], None],
         started_scan: tuple[LocalAttempt, Callable[[], None]] | None = None,
         on_progress: Callable[[], None] | None = None,
+        relative_cost: float | None = None,
     ) -> None:
         self._subrequests = [Subrequest(shards, route) for shards, route in shard_routes]
-        super().__init__(
-            routes.network, self._subrequests, routes.compute_relative_cost(request.batch), deadline
-        )
+        relative_cost = relative_cost or routes.compute_relative_cost(request.batch)
+        super().__init__(routes.network, self._subrequests, relative_cost, deadline)
         self._routes = routes
         self._request = request
         self._report = report
@@ -203,7 +273,7 @@ class SiteSearch(FanoutDriver[Shards, ShardReply]):
             request = replace(request, wait_for_lease=kind is AttemptKind.RETRY)
         if attempt.target is routes.local_target:
             cancel = self._send_local_attempt(request, partial(self.handle_result, attempt))
-            if self._local_attempt is not None and self._local_attempt.jobs:
+            if self._local_attempt is not None and self._local_attempt.is_submitted:
                 attempt.subrequest.due_time = attempt.send_time + super().compute_hedge_delay(
                     attempt.subrequest
                 )
@@ -240,7 +310,7 @@ class SiteSearch(FanoutDriver[Shards, ShardReply]):
         """
         routes, own_scan, attempt = self._routes, self._local_attempt, subrequest.open_attempts[-1]
         is_local = attempt.target is routes.local_target
-        if own_scan is None or not own_scan.jobs:
+        if own_scan is None or not own_scan.is_submitted:
             if is_local and _has_predictable_cost(self._request.batch):
                 return attempt.send_time + routes.estimate_start_delay()
             return super().compute_useful_hedge_time(subrequest)

@@ -1,0 +1,63 @@
+"""Short scans that are one native call, in the event loop or in threads that never take the GIL."""
+
+import asyncio
+import math
+from collections.abc import Callable
+
+from tenbridge._native import scan as native
+from tenbridge.index.hybrid import LexicalSearch
+from tenbridge.protocol.search import QueryBatch
+from tenbridge.terms.hybrid import choose_dense_limit
+from tenbridge.terms.scan import ShardScan
+
+# The share of a site in the threads is charged at least this much per scan, also for an unknown kind.
+MIN_CHARGED_SCAN_S = 0.0001
+
+
+class ShortScan:
+    """What the searches of one plan share. `scan` has nothing left to prepare, and no selection."""
+
+    __slots__ = ("_dense_limits", "_postings", "index_scan")
+
+    def __init__(self, scan: ShardScan) -> None:
+        self.index_scan = scan.unfiltered_scan
+        self._postings = scan.postings or ()
+        self._dense_limits = (choose_dense_limit(scan.snapshots.values()),)
+
+    def create_lexical_search(self, batch: QueryBatch) -> LexicalSearch | None:
+        terms = batch.scored_terms
+        return LexicalSearch(self._postings, terms, self._dense_limits * len(terms)) if terms else None
+
+
+class ShortScanPool:
+    """Calling sites get equal shares of the threads."""
+
+    def __init__(self, thread_count: int) -> None:
+        self._pool = pool = native.ScanPool(thread_count)
+        self._finish_tags: dict[str, float] = {}
+        asyncio.get_running_loop().add_reader(pool.fileno(), pool.run_callbacks)
+
+    @property
+    def idle_thread_count(self) -> int:
+        return self._pool.idle_thread_count
+
+    def submit_scan(
+        self,
+        scan: ShortScan,
+        batch: QueryBatch,
+        site: str,
+        expected_s: float,
+        max_wait_s: float,
+        time_limit_s: float,
+        callback: Callable[[], None],
+    ) -> native.ScanTask | None:
+        """Return None if the scan would wait too long. Raises TimeoutError, or ValueError for bad queries."""
+        arguments = scan.index_scan.list_arguments(
+            batch.vectors, batch.limits, scan.create_lexical_search(batch), time_limit_s
+        )
+        previous_tag, charged_s = self._finish_tags.get(site, -math.inf), max(expected_s, MIN_CHARGED_SCAN_S)
+        if (
+            task := self._pool.submit_search(arguments, callback, previous_tag, charged_s, max_wait_s)
+        ) is not None:
+            self._finish_tags[site] = task.finish_tag
+        return task
