@@ -42,6 +42,7 @@ def list_calls(class_name, tmp_path):
             **dict.fromkeys(("get_round", "download_weights", "roll_back_model"), (1,)),
             **dict.fromkeys(("wait_for_round", "wait_for_version"), (1,)),
             "publish_model": (b"weights",),
+            **dict.fromkeys(("get_upgrade_status", "finalize_upgrade"), ()),
         }
     return {
         **dict.fromkeys(("get_policy", "change_policy", "list_tokens", "query_audit", "get_status"), ()),
@@ -59,6 +60,7 @@ def list_calls(class_name, tmp_path):
         "request_access": ("site-00", "a", "reason"),
         "resize_site": ({"a": "h:1"},),
         "create_token": ("name", "analyst"),
+        **dict.fromkeys(("get_upgrade_status", "finalize_upgrade"), ()),
         "put_document": ("a", "text"),
         "cancel_write": (CANCELLATION,),
         "create_backup": (tmp_path / "site.backup",),

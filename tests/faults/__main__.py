@@ -22,6 +22,7 @@ from tests.faults.registers import SEARCHABLE_WITHIN_S
 from tests.faults.report import check_history
 from tests.faults.runner import record_run
 from tests.faults.schedule import LocalInjector
+from tests.faults.upgrades import RandomUpgradeInjector, UpgradeInjector
 
 # Small weights, builds that last seconds, and activation without a late site after a few seconds.
 SETTINGS = {"encoder_buckets": 4096, "reembed_rate_limit": 2000, "rollout_timeout_s": 8}
@@ -66,7 +67,22 @@ def parse_arguments():
         dest="injector_type",
         help="also fail a node after another has been absent for long",
     )
+    command.add_argument(
+        "--upgrades",
+        action="store_const",
+        const=RandomUpgradeInjector,
+        dest="injector_type",
+        help="also upgrade, downgrade and finalise",
+    )
     command.set_defaults(function=run_locally, injector_type=LocalInjector)
+    command = commands.add_parser("upgrade", parents=[topology], help="a rolling upgrade without faults")
+    command.set_defaults(
+        function=run_locally,
+        injector_type=UpgradeInjector,
+        nodes_per_site=3,
+        unprivileged=True,
+        slow_disks=False,
+    )
     command = commands.add_parser("demotion", parents=[topology], help="time crashes beside a dead node")
     command.set_defaults(
         function=run_locally,
@@ -123,7 +139,7 @@ async def record_history(arguments, cluster, injector):
         },
         site_names[len(site_names) - arguments.abstaining_sites :],
     )
-    may_fail_searches = not isinstance(injector, FailoverInjector)
+    may_fail_searches = type(injector) not in (FailoverInjector, UpgradeInjector)
     size = WorkloadSize(
         arguments.documents,
         arguments.writers,

@@ -109,6 +109,18 @@ class RecordingClient:
         record = self._create_gateway_record("resize", site, request)
         return await self._send(record, "PUT", "/v1/nodes", site.tokens["admin"], 30, json=request)
 
+    async def finalize_upgrade(self, site):
+        """`site` is None for the consortium."""
+        if site is None:
+            return await self.call_coordinator("finalize", "POST", "/v1/upgrade/finalize", timeout_s=30)
+        record = self._create_gateway_record("finalize", site, {})
+        return await self._send(record, "POST", "/v1/upgrade/finalize", site.tokens["admin"], 30)
+
+    async def set_notice(self, site):
+        """Use the log command that only the next release has."""
+        record = self._create_gateway_record("notice", site, {})
+        return await self._send(record, "POST", "/v1/notice", site.tokens["admin"], 5, data="notice")
+
     async def request_erasure(self, site, request):
         record = self._create_gateway_record("erasure_request", site, request)
         return await self._send(record, "POST", "/v1/erasures", site.tokens["admin"], 30, json=request)

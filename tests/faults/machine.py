@@ -50,6 +50,8 @@ class Machine:
         self.is_privileged = is_privileged
         self.gateway_process_count = gateway_process_count
         self.network = None
+        # Further environment variables, by process name.
+        self.environments = {}
         self.sync_delay_directory = None
 
     @property
@@ -89,16 +91,18 @@ class Machine:
         """Start those of `names` that are not running."""
         group_ids = self.network.group_ids if self.network else {}
         commands = [
-            self._run_cluster_command("start", name, group_id=group_ids.get(name))
+            self._run_cluster_command(
+                "start", name, group_id=group_ids.get(name), environment=self.environments.get(name)
+            )
             for name in self.list_stopped(names)
         ]
         for result in await asyncio.gather(*commands, return_exceptions=True):
             if result:
                 raise result
 
-    async def kill(self, names):
-        """Send SIGKILL, and return once the processes and their children have exited."""
-        group_ids = self.send_signal(names, signal.SIGKILL)
+    async def kill(self, names, signal_number=signal.SIGKILL):
+        """Send the signal, and return once the processes and their children have exited."""
+        group_ids = self.send_signal(names, signal_number)
         while group_ids.intersection((await asyncio.to_thread(read_process_groups)).values()):
             await asyncio.sleep(0.05)
 
@@ -131,10 +135,14 @@ class Machine:
     def _is_running(self, cluster, name):
         return is_process_running(cluster.get_process(name).pid, bytes(self.directory))
 
-    async def _run_cluster_command(self, action, *arguments, group_id=None):
+    async def _run_cluster_command(self, action, *arguments, group_id=None, environment=None):
         command = [*COMMAND, "cluster", action, "--directory", self.directory, *arguments]
         process = await asyncio.create_subprocess_exec(
-            *command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, group=group_id
+            *command,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.STDOUT,
+            group=group_id,
+            env=os.environ | (environment or {}),
         )
         output, _ = await process.communicate()
         if process.returncode:

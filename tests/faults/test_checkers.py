@@ -351,6 +351,7 @@ def test_every_checker_has_a_violation_test():
         "erasure",
         "ranking",
         "moves",
+        "upgrades",
     }
     assert {checker_name for checker_name, _, _ in VIOLATIONS} | checkers_with_own_module == set(CHECKERS)
 

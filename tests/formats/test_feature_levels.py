@@ -1,13 +1,16 @@
-"""A message of a later feature level is refused whole, and any other keeps its encoding."""
+"""Messages and data of a later feature level are refused whole, and levels never decrease."""
 
 from typing import Annotated
 
 import msgspec
 import pytest
 from msgspec import Struct
+from msgspec.structs import replace
 
-from tenbridge.errors import FeatureLevelError
+from tenbridge.config import Settings
+from tenbridge.errors import FeatureLevelError, NewerDataError
 from tenbridge.fanout.state import classify_error
+from tenbridge.node.state.log_tail import summarize_log_tail
 from tenbridge.protocol import feature_levels
 from tenbridge.protocol.feature_levels import (
     SUPPORTED_LEVEL,
@@ -16,6 +19,15 @@ from tenbridge.protocol.feature_levels import (
     encode_gated_message,
     gate_field,
 )
+from tenbridge.protocol.upgrade_api import UpgradeParticipant
+from tenbridge.protocol.versions import Manifest, ModelReference, RolloutRecord, Signed
+from tenbridge.replication.messages import Entry, Position
+from tenbridge.rollout.recovery import recover_checkpoint
+from tenbridge.rollout.signing import decode_signed
+from tenbridge.rollout.state import RolloutState, SiteReport
+from tenbridge.rollout.upgrades import summarize_upgrade
+from tenbridge.storage.commands import RaiseFeatureLevelCommand, encode_command
+from tenbridge.storage.shard_state import ShardState
 from tests.formats.schema import get_message_types, list_roots
 
 NEXT_LEVEL = SUPPORTED_LEVEL + 1
@@ -74,3 +86,57 @@ def test_every_method_refuses_a_newer_request_and_reply(method):
 def test_release_of_that_level_decodes_the_message(monkeypatch):
     monkeypatch.setattr(feature_levels, "SUPPORTED_LEVEL", NEXT_LEVEL)
     assert MessageDecoder(Request).decode(encode_gated_message(NEWER_REQUEST)) == NEWER_REQUEST
+
+
+@pytest.fixture
+def newer_shard(tmp_path, monkeypatch):
+    """Return the state of a shard on which the next release has applied its level."""
+    with monkeypatch.context() as patch:
+        patch.setattr(feature_levels, "SUPPORTED_LEVEL", NEXT_LEVEL)
+        state = ShardState(tmp_path / "newer", is_replicated=True)
+        for index, level in enumerate((NEXT_LEVEL, 1), 1):
+            state.apply_entry(index, 1, encode_command(RaiseFeatureLevelCommand(level)))
+    return state
+
+
+def test_level_of_a_shard_never_decreases(newer_shard):
+    assert newer_shard.store.feature_level == NEXT_LEVEL
+
+
+def test_replica_neither_applies_nor_installs_a_newer_level(newer_shard, tmp_path):
+    state = ShardState(tmp_path / "older", is_replicated=True)
+    payload = encode_command(RaiseFeatureLevelCommand(NEXT_LEVEL))
+    with pytest.raises(NewerDataError):
+        state.apply_entry(1, 1, payload)
+    newer_shard.create_snapshot(tmp_path / "snapshot")
+    with pytest.raises(NewerDataError):
+        state.prepare_snapshot(tmp_path / "snapshot")
+    with pytest.raises(NewerDataError):
+        summarize_log_tail(Position(0, 0), [Entry(1, payload), Entry(1, b"\x91\x7f")])
+    assert (state.applied_index, state.store.feature_level) == (0, 1)
+
+
+def test_coordinator_adopts_the_level_of_a_record_that_its_registry_has_lost():
+    model = ModelReference(1, "digest", 8)
+    manifests = {1: Manifest(model=model, encoder={})}
+    checkpoint = recover_checkpoint(None, None, manifests, ["a", "b"], 1.0, 0.0)
+    state = RolloutState(2, ["a", "b"], Settings(), manifests, checkpoint)
+    record = replace(checkpoint.record, sequence=5, feature_level=NEXT_LEVEL)
+    state.observe_report("b", SiteReport(time=0, record=record, builds=[], holds_all_versions=True))
+    assert state.plan_checkpoint(0.0).record.feature_level == NEXT_LEVEL
+    with pytest.raises(NewerDataError, match="the consortium has"):
+        decode_signed(Signed(msgspec.msgpack.encode(record), b""), RolloutRecord)
+
+
+@pytest.mark.parametrize(
+    ("levels", "expected_blockers"),
+    [
+        ((1, None), []),
+        ((2, 2), []),
+        ((2, None), ["n1 does not answer"]),
+        ((1, 2), ["n0 runs release v, which supports only level 1"]),
+    ],
+)
+def test_every_participant_must_support_the_next_level(levels, expected_blockers):
+    participants = [UpgradeParticipant(f"n{index}", "node", "v", level) for index, level in enumerate(levels)]
+    assert summarize_upgrade(1, participants).blockers == expected_blockers

@@ -62,6 +62,8 @@ GATEWAY_ROUTES = PUBLIC_ROUTES | {
     "POST /v1/restore/accept-loss": "admin",
     "POST /v1/erasures": "admin",
     "PUT /v1/nodes": "admin",
+    "GET /v1/upgrade": "admin",
+    "POST /v1/upgrade/finalize": "admin",
 }
 
 COORDINATOR_ROUTES = PUBLIC_ROUTES | {
@@ -73,6 +75,8 @@ COORDINATOR_ROUTES = PUBLIC_ROUTES | {
     "POST /v1/models": "operator",
     "GET /v1/models/{version}/weights": "operator",
     "POST /v1/rollbacks": "operator",
+    "GET /v1/upgrade": "operator",
+    "POST /v1/upgrade/finalize": "operator",
 }
 
 # By relation to the called node, which is site-00-node-0.
@@ -108,7 +112,7 @@ NODE_METHODS = {
         review_access_request decide_access_request list_access_requests ping_node forward_call
         open_export read_export close_export import_entries erase_dead_rows find_padded_ids
         await_positions exchange_policy_copy update_policy_copy read_erasure_scope
-        update_recovery restore_policy read_placement resize_site
+        update_recovery restore_policy read_placement resize_site exchange_site_software raise_shard_level
     """,
     "foreign_node": "read_member_model read_placement",
     "foreign_gateway": """
@@ -118,7 +122,7 @@ NODE_METHODS = {
     "coordinator": """
         abandon_versions finish_witness_repair
         get_site_progress run_round_step read_masked_update store_vocabulary
-        read_placement end_round fence_versions ping_node forward_call
+        read_site_level read_placement end_round fence_versions ping_node forward_call
         reserve_number store_model read_witness adopt_record read_model
     """,
 }
@@ -128,7 +132,7 @@ COORDINATOR_METHODS = {
     "own_gateway": "get_overview",
     "foreign_node": "read_version_history read_coordinator_model",
     "foreign_gateway": "get_overview",
-    "coordinator": "list_reachable_sites read_coordinator_model",
+    "coordinator": "list_reachable_sites read_coordinator_model exchange_coordinator_software",
 }
 
 # These run over a socket pair between one gateway's processes, so no server may accept them.

@@ -26,6 +26,7 @@ from tenbridge.cli import (
     servers,
     status,
     tokens,
+    upgrade,
 )
 from tenbridge.cli.output import configure_stdout, print_diagnostic, print_text
 from tenbridge.errors import TenbridgeError
@@ -49,6 +50,7 @@ provision.app.add_typer(resize.provision_app)
 app.add_typer(cluster.app, name="cluster")
 app.add_typer(policy.app, name="policy")
 app.add_typer(tokens.app, name="token")
+app.add_typer(upgrade.app, name="upgrade")
 app.add_typer(audit.app, name="audit")
 app.add_typer(provision.app, name="provision")
 cluster.app.command("restart")(restart.restart_local_cluster)

@@ -5,6 +5,7 @@ import time
 from collections.abc import Callable
 from typing import TypeVar
 
+from tenbridge.client import upgrades
 from tenbridge.client.batching import encode_json
 from tenbridge.client.drivers import AsyncDriver, SyncDriver, create_async_method, create_sync_method
 from tenbridge.client.session import Call, Operation, Session, Sleep, create_write
@@ -145,6 +146,8 @@ class CoordinatorClient(SyncDriver):
     roll_back_model = create_sync_method(roll_back_model)
     wait_for_round = create_sync_method(wait_for_round)
     wait_for_version = create_sync_method(wait_for_version)
+    get_upgrade_status = create_sync_method(upgrades.get_upgrade_status)
+    finalize_upgrade = create_sync_method(upgrades.finalize_upgrade)
 
 
 class AsyncCoordinatorClient(AsyncDriver):
@@ -160,3 +163,5 @@ class AsyncCoordinatorClient(AsyncDriver):
     roll_back_model = create_async_method(roll_back_model)
     wait_for_round = create_async_method(wait_for_round)
     wait_for_version = create_async_method(wait_for_version)
+    get_upgrade_status = create_async_method(upgrades.get_upgrade_status)
+    finalize_upgrade = create_async_method(upgrades.finalize_upgrade)

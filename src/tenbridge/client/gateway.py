@@ -12,7 +12,7 @@ from urllib.parse import quote
 from msgspec import to_builtins
 from msgspec.structs import replace
 
-from tenbridge.client import access_requests, administration, backup, erasure, listing, load_lookups
+from tenbridge.client import access_requests, administration, backup, erasure, listing, load_lookups, upgrades
 from tenbridge.client.batching import (
     DEFAULT_BATCH_SIZE,
     Batch,
@@ -524,6 +524,8 @@ class Client(SyncDriver):
     accept_data_loss = create_sync_method(backup.accept_data_loss)
     get_consortium = create_sync_method(get_consortium)
     get_identity = create_sync_method(get_identity)
+    get_upgrade_status = create_sync_method(upgrades.get_upgrade_status)
+    finalize_upgrade = create_sync_method(upgrades.finalize_upgrade)
     erase_deleted_documents = create_sync_method(erasure.erase_deleted_documents)
     request_access = create_sync_method(access_requests.request_access)
     list_access_requests = create_sync_method(access_requests.list_access_requests)
@@ -569,6 +571,8 @@ class AsyncClient(AsyncDriver):
     accept_data_loss = create_async_method(backup.accept_data_loss)
     get_consortium = create_async_method(get_consortium)
     get_identity = create_async_method(get_identity)
+    get_upgrade_status = create_async_method(upgrades.get_upgrade_status)
+    finalize_upgrade = create_async_method(upgrades.finalize_upgrade)
     erase_deleted_documents = create_async_method(erasure.erase_deleted_documents)
     request_access = create_async_method(access_requests.request_access)
     list_access_requests = create_async_method(access_requests.list_access_requests)

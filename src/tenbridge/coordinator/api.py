@@ -12,6 +12,7 @@ from aiohttp.typedefs import Handler
 from tenbridge.coordinator.leader import Leader
 from tenbridge.coordinator.proxy import LeaderProxy
 from tenbridge.coordinator.service import CoordinatorService
+from tenbridge.coordinator.upgrades import ConsortiumUpgrades
 from tenbridge.coordinator.uploads import MAX_UPLOAD_BYTES, import_model
 from tenbridge.errors import InvalidRequestError, NotLeaderError, OverloadedError, UnavailableError
 from tenbridge.protocol.coordinator_api import (
@@ -23,6 +24,7 @@ from tenbridge.protocol.coordinator_api import (
     RoundInfo,
     RoundList,
 )
+from tenbridge.protocol.upgrade_api import UpgradeStatus
 from tenbridge.web.json import JSON_MEDIA_TYPE, create_json_response, decode_json
 from tenbridge.web.routes import Route, read_body
 
@@ -83,6 +85,21 @@ class CoordinatorApi:
                 "/v1/rollbacks", _roll_back, "Republish a version", RollbackRequest, ModelAccepted
             ),
             Route("GET", "/readyz", self._get_readiness, "Succeeds while leading or following a leader", ()),
+        ]
+
+    def create_upgrade_routes(self, upgrades: ConsortiumUpgrades) -> list[Route]:
+        def create_route(
+            method: str, path: str, operation: Callable[[Leader], Awaitable[UpgradeStatus]], summary: str
+        ) -> Route:
+            async def handle_request(request: web.Request, leader: Leader) -> web.Response:
+                return create_json_response(await operation(leader))
+
+            handler = self._run_at_leader(handle_request)
+            return Route(method, path, handler, summary, roles=("admin",), response_type=UpgradeStatus)
+
+        return [
+            create_route("GET", "/v1/upgrade", upgrades.get_status, "The consortium's feature level"),
+            create_route("POST", "/v1/upgrade/finalize", upgrades.finalize_upgrade, "Raise that level"),
         ]
 
     def _run_at_leader(self, handler: LeaderHandler) -> Handler:

@@ -124,6 +124,14 @@ class Leader:
 
         return await self._run_command(publish, request_key)
 
+    async def raise_feature_level(self, level: int) -> None:
+        async def commit_level() -> int:
+            self.rollout.state.min_feature_level = max(self.rollout.state.min_feature_level, level)
+            await self.rollout.advance_rollout()
+            return level
+
+        await self._run_command(commit_level, None)
+
     async def fetch_weights(self, version: int) -> Path:
         return await self._witnesses.weights.fetch_weights(self._get_manifest(version).model.sha256)
 

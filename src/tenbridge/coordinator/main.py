@@ -19,7 +19,8 @@ from tenbridge.coordinator.overview import describe_consortium
 from tenbridge.coordinator.proxy import LeaderProxy
 from tenbridge.coordinator.reachability import ReachabilityMonitor
 from tenbridge.coordinator.service import CoordinatorService
-from tenbridge.errors import ConfigurationError
+from tenbridge.coordinator.upgrades import ConsortiumUpgrades
+from tenbridge.errors import ConfigurationError, NewerDataError
 from tenbridge.operations.metrics import ProcessMonitor
 from tenbridge.operations.reloading import Reloader
 from tenbridge.placement.following import PlacementFollower
@@ -32,6 +33,7 @@ from tenbridge.registry.sqlite import SqliteRegistry
 from tenbridge.rollout.quorums import check_remaining_members
 from tenbridge.security.tokens import TokenVerifier
 from tenbridge.service import TaskSet, run_service
+from tenbridge.storage.feature_level import FeatureLevelFile
 from tenbridge.storage.models import ModelStore
 from tenbridge.transport.network import Network
 from tenbridge.web.routes import create_application, create_metrics_route
@@ -51,6 +53,8 @@ def run(config_path: Path) -> None:
             try:
                 files = await serve(config_path, stop_requested)
             except (ConfigurationError, OSError) as error:
+                if isinstance(error, NewerDataError):
+                    raise
                 logger.error("reload failed: %s", error)
                 files = await serve(config_path, stop_requested, files)
 
@@ -65,6 +69,8 @@ async def serve(
     The result is the last files that it served. They are the `earlier_files` if the reloaded ones fail.
     """
     config, consortium = earlier_files or prepare_process(config_path, CoordinatorConfig)
+    level_file = FeatureLevelFile(config.data_directory)
+    level_file.on_unsupported_level = stop_requested.set
     signing_key = _load_signing_key(config.signing_key_file, consortium)
     async with AsyncExitStack() as resources:
         registry = _open_registry(config, consortium)
@@ -86,16 +92,19 @@ async def serve(
         network.register(READ_VERSION_HISTORY, service.read_version_history)
         network.register(GET_OVERVIEW, partial(describe_consortium, service))
         ReachabilityMonitor(service, tasks)
+        upgrades = ConsortiumUpgrades(service, level_file, tasks)
         await network.listen(config.listen_address)
         proxy = LeaderProxy(consortium, service.election)
         resources.push_async_callback(proxy.close)
 
         metrics = CollectorRegistry()
         metrics.register(CoordinatorCollector(service))
-        metrics.register(ProcessMonitor(config.data_directory, network, reloader))
+        metrics.register(ProcessMonitor(config.data_directory, level_file, network, reloader))
         ProcessCollector(registry=metrics)
+        api = CoordinatorApi(service, proxy, model_directory)
         routes = [
-            *CoordinatorApi(service, proxy, model_directory).create_routes(),
+            *api.create_routes(),
+            *api.create_upgrade_routes(upgrades),
             create_metrics_route(metrics),
         ]
         application = create_application(routes, TokenVerifier(config.tokens), "Tenbridge coordinator")
@@ -136,6 +145,7 @@ async def serve(
             waits = [tasks.spawn(event.wait(), "wait") for event in (stop_requested, restart_requested)]
             await asyncio.wait(waits, return_when=asyncio.FIRST_COMPLETED)
             service_task.cancel()
+    level_file.check_learned_level()
     return files
 
 

@@ -12,6 +12,7 @@ from tenbridge.coordinator.rounds import describe_committed_round, describe_fail
 from tenbridge.coordinator.witnesses import Witnesses
 from tenbridge.errors import ConfigurationError, UnavailableError
 from tenbridge.protocol.coordinator_api import RoundInfo
+from tenbridge.protocol.feature_levels import require_supported_level
 from tenbridge.protocol.versions import (
     AbandonedVersions,
     Manifest,
@@ -123,6 +124,7 @@ async def _read_witnesses(
     witnesses.observe_number("version", max(history.manifests, default=0))
     witnesses.observe_number("round", max(history.rounds, default=0))
     if record is not None:
+        require_supported_level(record.feature_level, "the registry")
         witnesses.voters.observe_record(record)
     while True:
         if record is not None:

@@ -19,9 +19,9 @@ _PING_DELAY_FRACTION = 1 / 3
 # When attempts fail differently, the failure latest in this order is reported.
 _FAILURE_ORDER: tuple[Failure, ...] = (
     "unreachable",
-    "incompatible",
     "timeout",
     "incomplete",
+    "incompatible",
     "overloaded",
     "version_not_ready",
     "refused",

@@ -25,6 +25,7 @@ from tenbridge.gateway.routes.load_lookups import LoadLookupRoutes
 from tenbridge.gateway.routes.restore import RestoreRoutes
 from tenbridge.gateway.routes.search import SearchRoute
 from tenbridge.gateway.routes.status import StatusRoutes
+from tenbridge.gateway.routes.upgrade import UpgradeRoutes
 from tenbridge.gateway.search.engine import SearchEngine
 from tenbridge.gateway.search.metrics import SearchMetrics
 from tenbridge.gateway.search.term_policy import TermPolicy
@@ -90,6 +91,7 @@ class GatewayProcess(ABC):
             *LoadLookupRoutes(site, pseudonym_key).list_routes(),
             *AccessRequestRoutes(network, audit, versions).list_routes(),
             *ErasureRoute(site, audit).list_routes(),
+            *UpgradeRoutes(site, self.read_figures).list_routes(),
             *BackupRoutes(site).list_routes(),
             *RestoreRoutes(site, large_budget, admin_routes.reinstate_sharing_rules).list_routes(),
             *StatusRoutes(

@@ -8,6 +8,7 @@ from pathlib import Path
 from tenbridge.config import Consortium, GatewayConfig, prepare_process
 from tenbridge.gateway.processes.parent import ParentGateway
 from tenbridge.service import run_service
+from tenbridge.storage.feature_level import FeatureLevelFile
 
 logger = logging.getLogger(__name__)
 
@@ -15,12 +16,18 @@ logger = logging.getLogger(__name__)
 async def serve(
     config_path: Path, config: GatewayConfig, consortium: Consortium, stop_requested: asyncio.Event
 ) -> None:
-    async with ParentGateway(config_path, config, consortium) as gateway, gateway.audit.run_writer():
+    level_file = FeatureLevelFile(config.data_directory)
+    level_file.on_unsupported_level = stop_requested.set
+    async with (
+        ParentGateway(config_path, config, consortium, level_file) as gateway,
+        gateway.audit.run_writer(),
+    ):
         await gateway.server.start_listening(config.https_address)
         logger.info("listening on https_address=%s", config.https_address)
         await stop_requested.wait()
         # Requests in progress finish first, while the connections to the nodes are still open.
         await asyncio.gather(gateway.stop_serving(), gateway.pool.stop_children())
+    level_file.check_learned_level()
 
 
 def run(config_path: Path) -> None:

@@ -37,6 +37,7 @@ from tenbridge.node.maintenance.scrubbing import VectorScrubber
 from tenbridge.node.maintenance.stalls import StallMonitor
 from tenbridge.node.search.service import SearchService
 from tenbridge.node.state.data_loss import DataLossGuard
+from tenbridge.node.state.feature_level import FeatureLevelService
 from tenbridge.node.state.models import NodeModels
 from tenbridge.node.state.placement import PlacementRecorder, check_placement
 from tenbridge.node.state.policy import PolicyService
@@ -55,6 +56,7 @@ from tenbridge.placement.following import PlacementFollower
 from tenbridge.protocol.audit import READ_AUDIT
 from tenbridge.rollout.signing import Verifier
 from tenbridge.service import TaskSet, run_service
+from tenbridge.storage.feature_level import FeatureLevelFile
 from tenbridge.storage.placement import list_stored_shards
 from tenbridge.storage.staging import remove_staging_directory
 from tenbridge.transport.network import Network
@@ -72,19 +74,27 @@ def run(config_path: Path) -> None:
             fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError as error:
             raise ConfigurationError(f"data_directory={config.data_directory} is in use") from error
+        level_file = FeatureLevelFile(config.data_directory)
         check_reserved_ids(config.data_directory)
         check_placement(config.data_directory, site, config.name)
         remove_staging_directory(config.data_directory)
-        run_service(config.name, partial(_serve, config_path, config, consortium))
+        run_service(config.name, partial(_serve, config_path, config, consortium, level_file))
 
 
 async def _serve(
-    config_path: Path, config: NodeConfig, consortium: Consortium, stop_requested: asyncio.Event
+    config_path: Path,
+    config: NodeConfig,
+    consortium: Consortium,
+    level_file: FeatureLevelFile,
+    stop_requested: asyncio.Event,
 ) -> None:
     network = Network(config, consortium)
     audit = AuditLog(config)
+    level_file.on_unsupported_level = stop_requested.set
     async with audit.run_writer():
-        needs_restart = await _run_services(config_path, config, consortium, network, audit, stop_requested)
+        needs_restart = await _run_services(
+            config_path, config, consortium, network, audit, level_file, stop_requested
+        )
     if needs_restart:
         restart_process()
 
@@ -95,6 +105,7 @@ async def _run_services(
     consortium: Consortium,
     network: Network,
     audit: AuditLog,
+    level_file: FeatureLevelFile,
     stop_requested: asyncio.Event,
 ) -> bool:
     """Return whether the process must restart: for a corrupt database, a generation or other shards."""
@@ -125,6 +136,7 @@ async def _run_services(
     sampler = SiteSampler(network, shards, loss_guard, budget.create_pacer(settings.round_timeout_s))
     PositionService(network, shards, tasks)
     ReadmissionService(network, shards, tasks)
+    FeatureLevelService(network, shards, level_file, tasks)
     control = SiteControl(network, shards, models, verifier, loss_guard, tasks)
     embedder = RowEmbedder(network, shards, models, worker, directory, settings, budget)
     backfill = Backfill(network, shards, embedder, tasks)
@@ -149,7 +161,7 @@ async def _run_services(
     SearchService(network, consortium, shards, control, policy, audit, budget)
     ForeignAccessService(network, audit)
     ShardAccessService(network, shards, loss_guard)
-    monitor = ProcessMonitor(directory, network, reloader, audit)
+    monitor = ProcessMonitor(directory, level_file, network, reloader, audit)
     network.register(READ_AUDIT, lambda _, query: audit.read_chunk(query))
     training_policy = TrainingPolicy(network, reloader.config, shards, tasks)
     training = TrainingService(
@@ -177,6 +189,7 @@ async def _run_services(
     finally:
         network.close()
         await tasks.close()
+    level_file.check_learned_level()
     if has_failed and not (repair.is_repair_needed() or shards.is_restart_needed):
         raise SystemExit(1)
     return has_failed or repair.is_restart_requested or hosting.is_restart_requested

@@ -3,7 +3,6 @@
 import shutil
 import time
 from collections.abc import Iterator, Mapping
-from importlib.metadata import version
 from pathlib import Path
 from typing import Any
 
@@ -13,6 +12,7 @@ from prometheus_client.registry import Collector
 from tenbridge.audit.log import STALL_DURATION_S, AuditLog
 from tenbridge.operations.reloading import Reloader
 from tenbridge.protocol.status import ProcessFigures
+from tenbridge.storage.feature_level import FeatureLevelFile
 from tenbridge.transport.network import Network
 
 _GAUGES = {
@@ -25,22 +25,28 @@ _GAUGES = {
     "audit_failing": "1 while the audit log cannot be written, and requests are refused",
     "audit_stalled": f"1 while writes of the audit log take over {STALL_DURATION_S:g} s",
     "audit_archive_overdue": "1 while an audit file is past its retention but not archived",
+    "feature_level": "The finalised feature level that the process knows of",
+    "supported_feature_level": "The highest feature level of the process's release",
 }
 
 
 class ProcessMonitor(Collector):
     def __init__(
-        self, data_directory: Path, network: Network, reloader: Reloader[Any], audit: AuditLog | None = None
+        self,
+        data_directory: Path,
+        level_file: FeatureLevelFile,
+        network: Network,
+        reloader: Reloader[Any],
+        audit: AuditLog | None = None,
     ) -> None:
         self._directories = [data_directory, audit.directory] if audit else [data_directory]
         self._audit = audit
         self._network = network
         self._reloader = reloader
-        # An upgrade can replace the installed package while this process runs.
-        self._software_version = version("tenbridge")
+        self._level_file = level_file
 
     def read_figures(self) -> ProcessFigures:
-        network = self._network
+        network, software = self._network, self._level_file.create_report()
         free_bytes, size_bytes = min(
             map(_read_disk_space, self._directories), key=lambda space: space[0] / max(space[1], 1)
         )
@@ -56,7 +62,9 @@ class ProcessMonitor(Collector):
             audit_stalled=self._audit is not None and self._audit.is_stalled,
             audit_archive_overdue=self._audit is not None and self._audit.is_archive_overdue,
             cpu_seconds=time.process_time(),
-            software_version=self._software_version,
+            software_version=software.software_version,
+            feature_level=software.feature_level,
+            supported_feature_level=software.supported_level,
         )
 
     def read_named_figures(self) -> dict[str, ProcessFigures]:

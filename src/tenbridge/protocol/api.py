@@ -396,6 +396,8 @@ class StatusResponse(Struct, frozen=True, kw_only=True):
     healthy: bool
     replicas_healthy: bool = False
     software_version: str | None = None
+    feature_level: int = 1
+    supported_feature_level: int = 1
     builds: list[BuildProgress]
     problems: list[str]
     nodes: list[NodeSummary]

@@ -16,6 +16,7 @@ from msgspec import Meta, Struct
 from tenbridge.errors import CorruptionError
 from tenbridge.protocol.api import RequestBody
 from tenbridge.protocol.data_loss import EntryId
+from tenbridge.protocol.feature_levels import FIRST_LEVEL, require_supported_level
 from tenbridge.protocol.method import Caller, Empty, Method
 from tenbridge.protocol.versions import Reservation, Signed
 
@@ -61,6 +62,7 @@ class ShardEntries(Struct, frozen=True, tag=True, omit_defaults=True):
     time: Annotated[float, Meta(ge=0, le=1 << 40)]
     section: Section
     entries: Annotated[list[tuple[bytes, bytes]], Meta(max_length=MAX_PAGE_ENTRIES)]
+    feature_level: int = FIRST_LEVEL
 
 
 class ModelPart(Struct, frozen=True, tag=True):
@@ -94,9 +96,12 @@ def read_frame(source: BinaryIO) -> tuple[Page, bytes]:
     if len(payload) != size or hashlib.sha256(payload).digest() != digest:
         raise CorruptionError(f"a backup frame of size={size} is truncated or fails its checksum")
     try:
-        return msgspec.msgpack.decode(payload, type=Page), header + payload
+        page = msgspec.msgpack.decode(payload, type=Page)
     except (ValueError, RecursionError) as error:
         raise CorruptionError(f"a backup frame holds no page: {error}") from error
+    if isinstance(page.content, ShardEntries):
+        require_supported_level(page.content.feature_level, "the backup")
+    return page, header + payload
 
 
 def read_frames(source: BinaryIO) -> Iterator[tuple[Page, bytes]]:
@@ -197,6 +202,7 @@ class ExportHandle(Struct, frozen=True, array_like=True):
     # None in the cursors of backups by earlier releases.
     position: LogPosition | None = None
     last_entries: Annotated[list[EntryId], Meta(max_length=MAX_BACKUP_TERMS)] = []
+    feature_level: int = FIRST_LEVEL
 
 
 class BackupCursor(Struct, frozen=True, array_like=True):

@@ -165,3 +165,11 @@ def require_supported_level(level: int, subject: object) -> None:
             f"{subject} has feature_level={level}, but this release supports only {SUPPORTED_LEVEL}; "
             "a finalised upgrade cannot be undone, so install the newer release"
         )
+
+
+def require_finalised_level(value: object, finalised_level: int) -> None:
+    if finalised_level < SUPPORTED_LEVEL and (level := compute_required_level(value)) > finalised_level:
+        raise FeatureLevelError(
+            f"the request needs feature_level={level}, but the site has {finalised_level}; upgrade all its "
+            "processes, and run `tenbridge upgrade finalize`"
+        )

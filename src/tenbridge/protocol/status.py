@@ -3,6 +3,7 @@
 from msgspec import Struct
 
 from tenbridge.protocol.configuration import Configuration, ReplicaState
+from tenbridge.protocol.feature_levels import FIRST_LEVEL
 from tenbridge.protocol.method import Caller, Empty, Method
 from tenbridge.protocol.placement import PlacementReport, PlacementStatus
 from tenbridge.protocol.versions import Signed
@@ -88,6 +89,8 @@ class ProcessFigures(Struct, frozen=True, kw_only=True):
     audit_archive_overdue: bool
     cpu_seconds: float
     software_version: str = ""
+    feature_level: int = FIRST_LEVEL
+    supported_feature_level: int = FIRST_LEVEL
 
 
 class NodeStatus(Struct, frozen=True, kw_only=True):

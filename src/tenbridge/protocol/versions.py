@@ -4,6 +4,7 @@ from typing import Literal
 
 from msgspec import Struct
 
+from tenbridge.protocol.feature_levels import FIRST_LEVEL
 from tenbridge.protocol.method import Caller, Empty, Method
 
 
@@ -76,6 +77,8 @@ class RolloutRecord(Struct, frozen=True, kw_only=True, tag=True):
     consortium_revision: int = 0
     # Each site's highest `SitePolicy.closure_revision`. Hosts with a lower revision predate its restore.
     closure_revisions: tuple[tuple[str, int], ...] = ()
+    # Every site and coordinator supports this level. It never decreases.
+    feature_level: int = FIRST_LEVEL
 
     def get_closure_revision(self, site: str) -> int:
         return dict(self.closure_revisions).get(site, 0)

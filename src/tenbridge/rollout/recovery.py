@@ -6,6 +6,7 @@ from itertools import pairwise
 
 from msgspec.structs import replace
 
+from tenbridge.protocol.feature_levels import SUPPORTED_LEVEL
 from tenbridge.protocol.versions import AbandonedVersions, Manifest, ModelReference, RolloutRecord
 from tenbridge.rollout.quorums import compute_required
 from tenbridge.rollout.state import Checkpoint, get_epoch
@@ -113,6 +114,7 @@ def recover_checkpoint(
             required=compute_required(len(sites), min_coverage),
             retirement_complete=True,
             initialized_sites=(),
+            feature_level=SUPPORTED_LEVEL,
         )
     if registered is None:
         return Checkpoint(newest_record, now)

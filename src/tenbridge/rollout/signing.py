@@ -9,6 +9,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey,
 from cryptography.hazmat.primitives.serialization import load_pem_public_key
 
 from tenbridge.errors import ConfigurationError, CorruptionError
+from tenbridge.protocol.feature_levels import require_supported_level
 from tenbridge.protocol.versions import Manifest, RolloutRecord, Signed
 
 MessageT = TypeVar("MessageT", Manifest, RolloutRecord)
@@ -22,9 +23,12 @@ def sign_message(private_key: Ed25519PrivateKey, message: Manifest | RolloutReco
 def decode_signed(signed: Signed, message_type: type[MessageT]) -> MessageT:
     """Decode a message whose signature was verified before it was stored."""
     try:
-        return msgspec.msgpack.decode(signed.payload, type=message_type)
+        message = msgspec.msgpack.decode(signed.payload, type=message_type)
     except msgspec.DecodeError as error:
         raise CorruptionError(f"the signed payload is not a {message_type.__name__}: {error}") from error
+    if isinstance(message, RolloutRecord):
+        require_supported_level(message.feature_level, "the consortium")
+    return message
 
 
 class Verifier:

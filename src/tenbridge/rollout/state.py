@@ -101,6 +101,7 @@ class RolloutState:
         self.manifests = manifests
         self.checkpoint = checkpoint
         self.reports: dict[str, SiteReport] = {}
+        self.min_feature_level = checkpoint.record.feature_level
         self._consortium_revision = consortium_revision
         self._fenced_versions: dict[str, int] = {}
         self._newest_inherited_version = select_newest_model(manifests).model.version
@@ -266,6 +267,7 @@ class RolloutState:
         record = replace(record, consortium_revision=self._consortium_revision)
         record = replace(record, initialized_sites=self._list_initialized_sites(record))
         record = replace(record, closure_revisions=self._list_closure_revisions(record))
+        record = replace(record, feature_level=self._select_feature_level())
         if record == previous.record and get_epoch(record) == self.epoch:
             return None
         sequence = max(previous.record.sequence, self.epoch << EPOCH_SHIFT) + 1
@@ -275,6 +277,11 @@ class RolloutState:
 
     def apply_checkpoint(self, checkpoint: Checkpoint) -> None:
         self.checkpoint = checkpoint
+
+    def _select_feature_level(self) -> int:
+        """A level that only a lost registry and a minority of sites knew of is adopted too."""
+        records = [self.record, *(report.record for report in self.reports.values() if report.record)]
+        return max(self.min_feature_level, *(record.feature_level for record in records))
 
     def _list_initialized_sites(self, record: RolloutRecord) -> tuple[str, ...]:
         """A site that has left stays listed, because it has lost its data if it returns empty."""

@@ -9,6 +9,7 @@ from tenbridge.protocol.backup import BackupPosition
 from tenbridge.protocol.configuration import ConfigureCommand
 from tenbridge.protocol.data_loss import DataLoss, PolicyCopy
 from tenbridge.protocol.documents import StoredPair, TrainingPair
+from tenbridge.protocol.feature_levels import encode_record
 from tenbridge.protocol.placement import SitePlacement
 from tenbridge.protocol.policy import SitePolicy, StoredToken, TrainingSettings
 from tenbridge.protocol.restore import RecoveryAction
@@ -340,6 +341,12 @@ class AdoptSharingRulesCommand(BaseCommand, tag=150):
     policy: SitePolicy
 
 
+class RaiseFeatureLevelCommand(BaseCommand, tag=120):
+    """Later entries may use the features of `level`. A replica that does not support it stops here."""
+
+    level: int
+
+
 Command = (
     PutCommand
     | PutKeepingFlagsCommand
@@ -385,8 +392,9 @@ Command = (
     | ImportEntriesCommand
     | RestorePolicyCommand
     | SetPlacementCommand
+    | RaiseFeatureLevelCommand
     | AdoptSharingRulesCommand
 )
 
-encode_command = msgspec.msgpack.Encoder().encode
+encode_command = encode_record
 decode_command = msgspec.msgpack.Decoder(Command).decode

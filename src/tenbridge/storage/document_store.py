@@ -22,6 +22,7 @@ from tenbridge.errors import ConfigurationError, CorruptionError
 from tenbridge.protocol.backup import PLAIN_TOMBSTONE_PREFIX, POSITION_KEY, RESULT_PREFIX
 from tenbridge.protocol.data_loss import EntryId
 from tenbridge.protocol.documents import Document, StoredPair, TrainingPair, decode_document, hash_document_id
+from tenbridge.protocol.feature_levels import FIRST_LEVEL, require_supported_level
 from tenbridge.protocol.generations import get_first_term, get_generation
 from tenbridge.storage.compaction import Compaction
 from tenbridge.storage.database import (
@@ -41,7 +42,7 @@ from tenbridge.storage.verification import verify_database
 
 T = TypeVar("T")
 
-# Each version adds keys, fields and log tags, which the readers of the previous one would ignore or drop.
+# Opening a database raises this marker, which rules out a downgrade. Further changes use feature levels.
 # From version 3 on, an id's shard does not depend on its chunk suffix.
 FORMAT_VERSION = 3
 # One for each index slot. The features of a further backbone replace those that were written longest ago.
@@ -122,6 +123,12 @@ def _read_position(database: Rdict) -> tuple[int, int]:
     return _read_value(database, "position", tuple[int, int], (0, 0))
 
 
+def _read_feature_level(database: Rdict, directory: Path) -> int:
+    level = _read_value(database, "feature_level", int, FIRST_LEVEL)
+    require_supported_level(level, f"database={directory}")
+    return level
+
+
 def parse_idempotency_key(result_key: bytes) -> bytes:
     return result_key[len(_RESULT + _pack_number(0)) :]
 
@@ -168,6 +175,7 @@ def read_row_table(directory: Path) -> RowTable:
     """Read a closed database's rows for `DocumentStore`. Blocks, and leaves the GIL to the event loop."""
     with translate_errors(directory, is_opening=True):
         database = open_database(directory, read_only=True)
+        _read_feature_level(database, directory)
         return _build_row_table(lambda prefix: pace_iteration(scan_prefix(database, prefix)))
 
 
@@ -227,6 +235,7 @@ class DocumentStore:
         # Encoded values by name: the committed ones that were read or written, and those of the batch.
         self._values: dict[str, bytes | None] = {}
         self._new_values: dict[str, bytes] = {}
+        self.feature_level = _read_feature_level(self._database, directory)
         format_version = _read_value(self._database, "format", int, 1)
         if format_version > FORMAT_VERSION:
             raise ConfigurationError(f"{directory} has format={format_version}, expected {FORMAT_VERSION}")
@@ -277,6 +286,11 @@ class DocumentStore:
     def record_loss(self, term: int) -> None:
         self.loss_generation = max(get_generation(term), 1)
         self.write_value("loss_generation", self.loss_generation)
+
+    def raise_feature_level(self, level: int) -> None:
+        require_supported_level(level, f"the log of database={self._directory}")
+        self.feature_level = max(self.feature_level, level)
+        self.write_value("feature_level", self.feature_level)
 
     def record_restore(self) -> None:
         self.has_restored_state = True

@@ -57,6 +57,7 @@ from tenbridge.storage.commands import (
     PutCommand,
     PutKeepingFlagsCommand,
     PutRecordsCommand,
+    RaiseFeatureLevelCommand,
     RecordLossCommand,
     ReinstatePolicyCommand,
     ReserveCommand,
@@ -230,6 +231,9 @@ class ShardState:
                 self._restore_keys(command.keys)
             elif isinstance(command, StartTermCommand):
                 self.term_history.start_term(command.leader_id)
+            elif isinstance(command, RaiseFeatureLevelCommand):
+                self.store.raise_feature_level(command.level)
+                is_control_change = True
             elif isinstance(command, RecordLossCommand):
                 self.store.record_loss(term)
             elif isinstance(command, LinkCommand):

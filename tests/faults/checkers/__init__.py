@@ -13,6 +13,7 @@ from tests.faults.checkers.moves import check_moves
 from tests.faults.checkers.policy import check_policies
 from tests.faults.checkers.progress import check_progress, check_recovery
 from tests.faults.checkers.ranking import check_ranking
+from tests.faults.checkers.upgrades import check_upgrades
 from tests.faults.checkers.versions import check_index_versions, check_scores, check_version_monotonicity
 
 CHECKERS = {
@@ -34,6 +35,7 @@ CHECKERS = {
     "erasure": check_erasures,
     "access": check_access_requests,
     "moves": check_moves,
+    "upgrades": check_upgrades,
     "deadlines": check_deadlines,
     "recovery": check_recovery,
     "progress": check_progress,

@@ -14,6 +14,8 @@ OTHER_STATUSES = {
     "get": {404},
     "round": {404},
     "start_round": {409},
+    "finalize": {409},
+    "notice": {403, 404, 409},
     "policy_change": {409},
     "policy_duplicate": {409},
     "access_request": {403, 404},

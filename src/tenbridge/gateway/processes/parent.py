@@ -16,6 +16,7 @@ from tenbridge.config import Consortium, GatewayConfig, encode_config
 from tenbridge.errors import UnavailableError
 from tenbridge.gateway.application import GatewayProcess
 from tenbridge.gateway.authentication import MAX_REVOCATION_DELAY_S
+from tenbridge.gateway.feature_level import start_software_reports
 from tenbridge.gateway.models import ModelSlots
 from tenbridge.gateway.processes import messages
 from tenbridge.gateway.processes.metrics import MetricSum, export_metrics, sum_metrics
@@ -34,6 +35,7 @@ from tenbridge.protocol.audit import AuditChunk
 from tenbridge.protocol.method import Empty
 from tenbridge.protocol.status import ProcessFigures
 from tenbridge.service import TaskSet
+from tenbridge.storage.feature_level import FeatureLevelFile
 from tenbridge.storage.models import select_member_sources
 
 # By this time, the copy of the tokens in a silent child has expired by itself.
@@ -41,13 +43,17 @@ CHILD_TIMEOUT_S = MAX_REVOCATION_DELAY_S
 
 
 class ParentGateway(GatewayProcess):
-    def __init__(self, config_path: Path, config: GatewayConfig, consortium: Consortium) -> None:
+    def __init__(
+        self, config_path: Path, config: GatewayConfig, consortium: Consortium, level_file: FeatureLevelFile
+    ) -> None:
         self.audit = AuditLog(config)
         self._pseudonym_key = config.pseudonym_key or secrets.token_hex()
         self._large_budget = ByteBudget(LARGE_BUDGET_BYTES)
         super().__init__(config_path, config, consortium, self._pseudonym_key, self.audit, self._large_budget)
         self._config_path = config_path
-        self._monitor = ProcessMonitor(config.data_directory, self.network, self.reloader, self.audit)
+        self._monitor = ProcessMonitor(
+            config.data_directory, level_file, self.network, self.reloader, self.audit
+        )
         # The last known counters of the children that have ended. Without them, a sum would decrease.
         self._ended_metrics: list[messages.MetricFamily] = []
         self._ended_cpu_s = 0.0
@@ -64,6 +70,7 @@ class ParentGateway(GatewayProcess):
             lambda: select_member_sources(self.network),
         )
         self._slots.start(self.tasks)
+        start_software_reports(self.site, level_file, self.tasks)
         for witness_type in (SiteIdWitness, PositionWitness):
             witness_type(config.data_directory, self.site, self.tasks)
         self._policy_witness = PolicyWitness(config.data_directory, self.site, self.tasks)

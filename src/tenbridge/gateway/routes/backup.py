@@ -102,7 +102,9 @@ class BackupRoutes:
         following = replace(
             cursor, export=export, section_index=section_index, start_key=reply.next_key or b""
         )
-        return ShardEntries(cursor.shard, export.time, section, reply.entries), following
+        return ShardEntries(
+            cursor.shard, export.time, section, reply.entries, export.feature_level
+        ), following
 
     async def _read_model_part(
         self, cursor: BackupCursor, export: ExportHandle

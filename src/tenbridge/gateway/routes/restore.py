@@ -8,7 +8,7 @@ import msgspec
 from aiohttp import web
 from msgspec.structs import replace
 
-from tenbridge.errors import ConflictError, CorruptionError, InvalidRequestError
+from tenbridge.errors import ConflictError, CorruptionError, InvalidRequestError, NewerDataError
 from tenbridge.gateway.parsing import SLICE_BYTES, SLICE_LINES, check_query
 from tenbridge.gateway.routes.backup import BINARY_MEDIA_TYPE
 from tenbridge.gateway.writes.bodies import MAX_SMALL_BODY_BYTES, Budget, WriteAdmission
@@ -104,7 +104,7 @@ class RestoreRoutes:
         async with self._admission.read_request(request, request.path) as write:
             try:
                 page, _ = await asyncio.to_thread(backup.read_frame, io.BytesIO(write.body))
-            except CorruptionError as error:
+            except (CorruptionError, NewerDataError) as error:
                 raise InvalidRequestError(error.detail) from error
             if not 0 < len(page.backup_id) <= MAX_BACKUP_ID_LENGTH:
                 raise InvalidRequestError(f"backup_id must have 1 to {MAX_BACKUP_ID_LENGTH} characters")

@@ -140,6 +140,8 @@ class StatusRoutes:
                 healthy=not problems,
                 replicas_healthy=replicas_healthy,
                 software_version=own_figures.software_version,
+                feature_level=max(each.feature_level for each in figures_by_name.values() if each),
+                supported_feature_level=own_figures.supported_feature_level,
                 builds=builds,
                 problems=problems + notices,
                 placement=status.placement if status else None,

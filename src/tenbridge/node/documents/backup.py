@@ -70,7 +70,13 @@ class BackupService:
         position = replica.state.applied_index, replica.state.applied_term
         last_entries = [replica.state.term_history.last_entry]
         return ExportHandle(
-            self._name, export_id, start_time, list(dict.fromkeys(digests)), position, last_entries
+            self._name,
+            export_id,
+            start_time,
+            list(dict.fromkeys(digests)),
+            position,
+            last_entries,
+            replica.state.store.feature_level,
         )
 
     async def _read_export(self, caller: Identity, request: ExportRequest) -> ExportReply:

@@ -3,9 +3,16 @@
 from collections.abc import Iterable
 from typing import NamedTuple
 
+from tenbridge.protocol.feature_levels import require_supported_level
 from tenbridge.protocol.generations import get_generation
 from tenbridge.replication.messages import Entry, Position
-from tenbridge.storage.commands import AdoptRecordCommand, CloseSiteCommand, RecordLossCommand, decode_command
+from tenbridge.storage.commands import (
+    AdoptRecordCommand,
+    CloseSiteCommand,
+    RaiseFeatureLevelCommand,
+    RecordLossCommand,
+    decode_command,
+)
 
 
 class LogTail(NamedTuple):
@@ -23,6 +30,8 @@ def summarize_log_tail(applied: Position, entries: Iterable[Entry]) -> LogTail:
     previous, loss_index, record_generation = applied, 0, None
     for index, entry in enumerate(entries, applied.log_index + 1):
         command = decode_command(entry.payload) if entry.payload else None
+        if isinstance(command, RaiseFeatureLevelCommand):
+            require_supported_level(command.level, "a shard's log")
         generation = get_generation(entry.term)
         starts_generation = previous.log_index > 0 and generation > get_generation(previous.term)
         if starts_generation or isinstance(command, CloseSiteCommand | RecordLossCommand):

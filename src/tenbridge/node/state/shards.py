@@ -24,6 +24,7 @@ from tenbridge.node.state.generation import SiteGeneration
 from tenbridge.node.state.log_tail import LogTail, summarize_log_tail
 from tenbridge.node.state.snapshot import NodeSnapshot, ReplicaSnapshot
 from tenbridge.protocol.data_loss import EntryId
+from tenbridge.protocol.feature_levels import require_finalised_level
 from tenbridge.protocol.generations import GENERATION_DURATION_MS, get_generation
 from tenbridge.protocol.policy import SitePolicy
 from tenbridge.protocol.site import REPLICATE
@@ -196,6 +197,7 @@ class ShardReplica:
         """Return the command's result once it is acknowledged, as `Replica.propose` defines."""
         if isinstance(command, KeyedCommand):
             self.require_writable()
+        require_finalised_level(command, self.state.store.feature_level)
         result = await self.log.propose(encode_command(command), barrier=barrier)
         if isinstance(result, TenbridgeError):
             raise result

@@ -1,0 +1,213 @@
+"""Two banks and the coordinator move to the next release one process at a time, under searches and writes."""
+
+import os
+import subprocess
+import sys
+import time
+from contextlib import contextmanager
+from itertools import count
+from pathlib import Path
+
+import msgspec
+import pytest
+
+from tenbridge.cluster.launcher import Launcher
+from tenbridge.cluster.rolling_restart import restart_site
+from tenbridge.errors import ConflictError, NewerDataError
+from tenbridge.protocol.feature_levels import SUPPORTED_LEVEL
+from tests.formats.schema import create_schema
+from tests.process.support import (
+    SEARCH_TIMEOUT_MS,
+    Gateway,
+    Observation,
+    ScoreChecker,
+    create_cluster,
+    create_text,
+    create_texts,
+    publish_permutation,
+    put_texts,
+    put_training_pairs,
+    repeat_in_background,
+)
+from tests.support import wait_until
+from tests.support.commands import run_command, run_json_command
+from tests.support.next_release import NEXT_LEVEL, NEXT_VERSION, build_next_release
+
+SITES = ["site-00", "site-01"]
+
+
+@pytest.fixture(scope="module")
+def next_release(tmp_path_factory):
+    return build_next_release(tmp_path_factory.mktemp("release"))
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    """One of the two banks suffices for a search, so that a response can list the other as missing."""
+    with create_cluster(tmp_path / "cluster", {"min_coverage": 0.5}, sites=2, gateways_per_site=2) as cluster:
+        for site in SITES:
+            put_texts(cluster, texts := create_texts(site, 60), site)
+            put_training_pairs(cluster, texts, site)
+        yield cluster
+
+
+@contextmanager
+def select_release(python_path):
+    """Processes that start within this context run that release. None selects the installed one."""
+    with pytest.MonkeyPatch.context() as environment:
+        if python_path is not None:
+            environment.setenv("PYTHONPATH", python_path)
+        yield
+
+
+def restart_process(cluster, name, python_path):
+    cluster.terminate(name)
+    with select_release(python_path):
+        cluster.restart(name)
+
+
+def install_release(cluster, site_name, python_path, indexes=slice(None)):
+    """Run the product's rolling restart over the nodes and gateways at `indexes`."""
+    site = next(each for each in Launcher(cluster.directory).load_layout().sites if each.name == site_name)
+    site = msgspec.structs.replace(site, nodes=site.nodes[indexes], gateways=site.gateways[indexes])
+    token, ca_file = cluster.state.get_site(site_name).tokens["admin"], Path(cluster.state.ca_file)
+    list(
+        restart_site(site, token, ca_file, lambda each: restart_process(cluster, each.name, python_path), 120)
+    )
+
+
+@contextmanager
+def run_load(cluster):
+    """Yield the searches and the acknowledged ids. A search is repeated only if its gateway is gone."""
+    observations, ids_by_site, numbers = [], {site: [] for site in SITES}, count()
+
+    def create_steps(site):
+        analyst = cluster.create_client(site, read_retry_timeout_s=0)
+        loader = cluster.create_client(site, "loader")
+
+        def search_all_sites():
+            query, start_time = create_text(next(numbers)), time.monotonic()
+            body = msgspec.to_builtins(analyst.search(query, timeout_ms=SEARCH_TIMEOUT_MS))
+            assert body["missing_sites"] == []
+            observations.append(Observation(start_time, time.monotonic(), query, body))
+
+        def put_document():
+            loader.put_document(document_id := f"new-{next(numbers)}", create_text(document_id))
+            ids_by_site[site].append(document_id)
+
+        return search_all_sites, put_document
+
+    with repeat_in_background(*(step for site in SITES for step in create_steps(site)), interval_s=0.1):
+        yield observations, ids_by_site
+
+
+def wait_for_searches(observations, version):
+    wait_until(lambda: observations and observations[-1].body["model_version"] >= version)
+
+
+def search_with_new_field(cluster, **fields):
+    body = Gateway(cluster).search(create_text("query"), max_site_hits=2, **fields)
+    return sorted(hit["site"] for hit in body["hits"]), body["missing_sites"]
+
+
+def set_notice(cluster, text):
+    return Gateway(cluster).send("POST", "/v1/notice", "admin", text).json()
+
+
+def finalize_upgrade(client):
+    wait_until(lambda: not client.get_upgrade_status().blockers)
+    return client.finalize_upgrade().feature_level
+
+
+def start_old_release(cluster, name):
+    """Return the output of the process, which must exit by itself."""
+    process = cluster.get_process(name)
+    command = [sys.executable, "-m", f"tenbridge.{process.role}", f"{process.kit_directory}/config.toml"]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=120)
+    assert result.returncode != 0
+    return result.stdout + result.stderr
+
+
+def test_next_release_leaves_the_schema_of_this_level_unchanged(next_release):
+    script = (
+        "from tests.formats.schema import create_schema; schema = create_schema(); "
+        f"assert not schema.problems and len(schema.lines[{NEXT_LEVEL}]) > 4; "
+        f"print(*sorted(schema.lines[{SUPPORTED_LEVEL}]), sep='\\n')"
+    )
+    environment, root = os.environ | {"PYTHONPATH": next_release}, Path(__file__).parents[2]
+    output = subprocess.check_output([sys.executable, "-c", script], env=environment, cwd=root, text=True)
+    assert set(output.splitlines()) == create_schema().lines[SUPPORTED_LEVEL]
+
+
+def test_consortium_serves_through_an_upgrade(cluster, next_release, tmp_path):
+    admin, coordinator = cluster.create_client(role="admin"), cluster.create_coordinator_client()
+    assert admin.finalize_upgrade().feature_level == SUPPORTED_LEVEL
+    with run_load(cluster) as (observations, ids_by_site):
+        # A partial upgrade, a round with both releases, and a downgrade.
+        install_release(cluster, "site-00", next_release, slice(1))
+        with pytest.raises(ConflictError, match=r"site-00-node-1 runs release.*site-00-gateway-1 runs"):
+            admin.finalize_upgrade()
+        assert search_with_new_field(cluster)[1][0] == {"site": "site-01", "reason": "incompatible"}
+        assert set_notice(cluster, "first")["status"] in (403, 409)
+        info = coordinator.wait_for_round(coordinator.start_round(), 300)
+        assert (info.state, sorted(info.statistics_contributors)) == ("committed", SITES)
+        install_release(cluster, "site-00", None, slice(1))
+        assert admin.get_upgrade_status().target_level == SUPPORTED_LEVEL
+
+        # The first bank finalises, while the other bank and the coordinator run the old release.
+        install_release(cluster, "site-00", next_release)
+        assert search_with_new_field(cluster) == (
+            ["site-00"] * 2,
+            [{"site": "site-01", "reason": "incompatible"}],
+        )
+        assert set_notice(cluster, "first")["code"] == "feature_level"
+        wait_until(lambda: not admin.get_upgrade_status().blockers)
+        status = run_json_command("upgrade", "finalize", "--directory", cluster.directory)
+        assert status["feature_level"] == NEXT_LEVEL
+        assert {each["software_version"] for each in status["participants"]} == {NEXT_VERSION}
+        assert set_notice(cluster, "second") == {"previous": ""}
+        restart_process(cluster, "coordinator-0", next_release)
+        wait_until(
+            lambda: (
+                coordinator.get_upgrade_status().blockers == [f"site-01 has not finalised level {NEXT_LEVEL}"]
+            )
+        )
+        with pytest.raises(ConflictError, match="site-01 has not finalised"):
+            coordinator.finalize_upgrade()
+
+        # The second bank upgrades during a cutover.
+        install_release(cluster, "site-01", next_release, slice(1))
+        version = publish_permutation(coordinator)
+        install_release(cluster, "site-01", next_release, slice(1, None))
+        wait_for_searches(observations, version)
+        assert search_with_new_field(cluster) == (sorted(SITES * 2), [])
+        assert finalize_upgrade(cluster.create_client("site-01", "admin")) == NEXT_LEVEL
+        assert finalize_upgrade(coordinator) == NEXT_LEVEL
+        wait_for_searches(observations, publish_permutation(coordinator))
+
+    ScoreChecker(cluster).check_observations(observations)
+    for site, ids in ids_by_site.items():
+        assert cluster.create_client(site, "loader").delete_documents(ids).acknowledged == len(ids)
+    assert admin.get_status().feature_level == coordinator.get_status().record.feature_level == NEXT_LEVEL
+    metrics = Gateway(cluster).send("GET", "/metrics", "analyst").text
+    assert f'tenbridge_feature_level{{process="site-00-node-2"}} {NEXT_LEVEL}' in metrics
+    output = run_command("upgrade", "status", "--coordinator", "--directory", cluster.directory).stdout
+    assert f"Feature level {NEXT_LEVEL} is finalised." in output
+    check_old_release_is_refused(cluster, admin, tmp_path / "site.backup")
+
+
+def check_old_release_is_refused(cluster, admin, backup_path):
+    message = f"has feature_level={NEXT_LEVEL}, but this release supports only {SUPPORTED_LEVEL}"
+    with pytest.raises(NewerDataError, match="the backup has"):
+        admin.create_backup(backup_path)
+    for name in ("coordinator-0", "site-00-gateway-1", "site-00-node-2"):
+        cluster.kill(name)
+        assert message in start_old_release(cluster, name)
+    # Without its marker file, a node finds the level in its shards.
+    Path(cluster.get_process("site-00-node-2").data_directory, "feature-level").unlink()
+    assert message in start_old_release(cluster, "site-00-node-2")
+    # An empty process learns the level from the site, and stops.
+    for name in ("site-00-gateway-1", "site-00-node-2"):
+        cluster.wipe(name)
+        assert message in start_old_release(cluster, name)
+    assert set_notice(cluster, "third") == {"previous": '"second"'}
