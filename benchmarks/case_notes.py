@@ -156,6 +156,13 @@ class CaseNotes(BaseCorpus):
     def generate_texts(self, site: ArrayLike, indices: ArrayLike) -> list[str]:
         return [template.format_map(fields) for template, fields in self._describe_notes(site, indices)]
 
+    def list_names(self, site: ArrayLike, indices: ArrayLike) -> list[list[str]]:
+        """Return each note's customer, and its counterparty if the text names that."""
+        return [
+            [fields[key] for key in ("name", "counterparty") if f"{{{key}}}" in template]
+            for template, fields in self._describe_notes(site, indices)
+        ]
+
     def compute_topics(self, sites: ArrayLike, indices: ArrayLike) -> Integers:
         return self._describe_cases(sites, indices).topic
 

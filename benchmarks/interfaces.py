@@ -18,6 +18,7 @@ from urllib.parse import urlsplit
 
 from tenbridge import Client
 from tenbridge.cluster.state import ClusterState
+from tenbridge.limits import MAX_K
 
 SITE = "site-00"
 FOREIGN_SITE = "site-01"
@@ -79,6 +80,7 @@ class Requests:
         self._scale = max(1, document_count // 10_000)
         self._numbers = itertools.count(document_count)
         self._loader, self._admin = open_client(state, "loader"), open_client(state, "admin")
+        self._analyst = open_client(state, "analyst")
         self._requester = open_client(state, "analyst", FOREIGN_SITE)
 
     def list_factories(self) -> dict[str, Callable[[], Request]]:
@@ -98,6 +100,17 @@ class Requests:
                 create_text(5), ["--group-by-case"], group_by="case_id"
             ),
             "search, exact": lambda: self.create_search(create_text(5), ["--exact"], exact=True),
+            "search, page 2": lambda: self.create_page(2),
+            "search, page 50": lambda: self.create_page(50),
+            "search, page 2 of k=100": lambda: self.create_page(2, k=100),
+            "search, page 50 of k=100": lambda: self.create_page(50, k=100),
+            "search, grouped page 2": lambda: self.create_page(2, "--group-by-case", group_by="case_id"),
+            "search, grouped page 50": lambda: self.create_page(50, "--group-by-case", group_by="case_id"),
+            "search, excluded word": lambda: self.create_exclusion(WORDS[0]),
+            "search, excluded phrase": lambda: self.create_exclusion(" ".join(WORDS[:2])),
+            "search, 1 name": lambda: self.create_name_search(1),
+            "search, 64 names": lambda: self.create_name_search(64),
+            "export a 1% filter": self.create_export,
             f"batch of {6 * scale} searches": self.create_batch,
             f"put {WORDS_PER_TEXT * scale} words": self.create_put,
             f"get {WORDS_PER_TEXT * scale} words": self.create_get,
@@ -116,6 +129,33 @@ class Requests:
         body = {"query": query, "k": k, **options}
         command = ["search", query, "-k", k, *flags]
         return Request("analyst", "POST /v1/search", body, lambda client: client.search(**body), command)
+
+    def create_page(self, page_number: int, *flags: str, k: int = 10, **options: Any) -> Request:
+        query = create_text(5)
+        cursor = None
+        for start in range(0, (page_number - 1) * k, MAX_K):
+            hit_count = min((page_number - 1) * k - start, MAX_K)
+            cursor = self._analyst.search(
+                query, hit_count, cursor=cursor, timeout_ms=60_000, **options
+            ).next_cursor
+        return self.create_search(query, [*flags, f"--cursor={cursor}"], k, cursor=cursor, **options)
+
+    def create_exclusion(self, term: str) -> Request:
+        return self.create_search(f"{term} {create_text(3)}", ["--exclude", term], exclude_terms=[term])
+
+    def create_name_search(self, name_count: int) -> Request:
+        """Each name is two adjacent words of a document, in reverse order."""
+        documents = self._loader.read_documents([str(self._choose_index()) for _ in range(name_count)])
+        names = [" ".join(document.text.split()[1::-1]) for document in documents]
+        return self.create_search(names[0], [f"--name={name}" for name in names], 100, names=names)
+
+    def create_export(self) -> Request:
+        """Over HTTP, this is only the first page."""
+        body = {"query": create_text(5), "k": MAX_K, "filter": {"kind": 7}}
+        command = ["search", body["query"], "--filter", "kind=7", "--all", "--csv"]
+        return Request(
+            "analyst", "POST /v1/search", body, lambda client: list(client.search_pages(**body)), command
+        )
 
     def create_batch(self) -> Request:
         queries = [create_text(5) for _ in range(min(6 * self._scale, 64))]

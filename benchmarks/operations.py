@@ -144,12 +144,15 @@ def main() -> None:
     parser.add_argument("--documents", type=int, default=100_000)
     parser.add_argument("--pretrained", metavar="NAME", help="publish this transformer before loading")
     parser.add_argument("--requests", metavar="REGEX", help="time only the load and the matching requests")
+    parser.add_argument("--replicas", type=int, default=3, help="and nodes per site")
     arguments = parser.parse_args()
     document_count = arguments.documents
     with tempfile.TemporaryDirectory() as directory:
         launcher = Launcher(Path(directory))
         try:
-            state = launcher.start_cluster({"sites": 2}, {})
+            state = launcher.start_cluster(
+                {"sites": 2, "replicas": arguments.replicas, "nodes_per_site": arguments.replicas}, {}
+            )
             if arguments.pretrained:
                 activate_pretrained_model(state, arguments.pretrained)
             measure_loading(state, document_count)

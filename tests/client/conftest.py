@@ -39,6 +39,10 @@ class ScriptedHandler(BaseHTTPRequestHandler):
     do_GET = do_POST = do_PUT = do_DELETE = do_PATCH = handle_request  # noqa: N815
 
 
+async def collect_items(iterator):
+    return [item async for item in iterator]
+
+
 class BlockingClient:
     """Gives both kinds of client the synchronous interface, so that one test covers both."""
 
@@ -47,6 +51,10 @@ class BlockingClient:
 
     def __getattr__(self, name):
         method = getattr(self._client, name)
+        if inspect.isgeneratorfunction(method):
+            return lambda *args, **kwargs: list(method(*args, **kwargs))
+        if inspect.isasyncgenfunction(method):
+            return lambda *args, **kwargs: self._runner.run(collect_items(method(*args, **kwargs)))
         if not inspect.iscoroutinefunction(method):
             return method
         return lambda *args, **kwargs: self._runner.run(method(*args, **kwargs))

@@ -48,7 +48,9 @@ def list_calls(class_name, tmp_path):
         **dict.fromkeys(("get_policy", "change_policy", "list_tokens", "query_audit", "get_status"), ()),
         **dict.fromkeys(("get_consortium", "get_identity", "erase_deleted_documents"), ()),
         **dict.fromkeys(("list_access_requests", "list_access_inbox", "accept_data_loss"), ()),
-        **dict.fromkeys(("search", "revoke_token", "get_document", "delete_document"), ("a",)),
+        **dict.fromkeys(
+            ("search", "search_pages", "revoke_token", "get_document", "delete_document"), ("a",)
+        ),
         **dict.fromkeys(("search_batch", "read_documents", "find_chunk_ids", "find_padded_ids"), (["a"],)),
         **dict.fromkeys(("list_case_documents", "delete_documents", "delete_cases"), (["a"],)),
         **dict.fromkeys(("derive_file_ids", "list_file_documents"), (["a"],)),

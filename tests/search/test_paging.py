@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from tenbridge.errors import CursorExpiredError, InvalidRequestError, LimitExceededError, UnreachableError
-from tenbridge.gateway.search import engine, paging
+from tenbridge.gateway.search import document_fetch, paging
 from tenbridge.protocol.search import ListedHits, SiteReply
 from tenbridge.terms import scan
 from tests.index.support import IndexedShards, create_vectors
@@ -47,7 +47,7 @@ class ScanningGateway(Gateway):
 
 @pytest.fixture
 def run_scenario(indexed_shards, monkeypatch):
-    monkeypatch.setattr(engine, "PREFETCH_DELAY_S", LONG_TIMEOUT_MS / 1000)
+    monkeypatch.setattr(document_fetch, "PREFETCH_DELAY_S", LONG_TIMEOUT_MS / 1000)
 
     async def run(scenario, replicas):
         await scenario(ScanningGateway(*(replicas or [indexed_shards])))

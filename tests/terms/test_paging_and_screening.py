@@ -7,7 +7,6 @@ import io
 import pytest
 
 from tenbridge.client import AsyncClient
-from tenbridge.client.paging import search_pages, search_pages_async
 from tenbridge.errors import CursorExpiredError, InvalidRequestError
 from tests.support import LocalCluster
 from tests.support.commands import run_command, run_json_command
@@ -84,7 +83,7 @@ def list_keys(hits):
 )
 def test_pages_equal_the_whole_list(client, options):
     whole = client.search("cash deposits y", 1000, **OPTIONS, **options)
-    pages = list(search_pages(client, "cash deposits y", 17, **OPTIONS, **options))
+    pages = list(client.search_pages("cash deposits y", 17, **OPTIONS, **options))
     assert list_keys(hit for page in pages for hit in page.hits) == list_keys(whole.hits)
     assert (whole.next_cursor, len(pages)) == (None, len(whole.hits) // 17 + 1)
 
@@ -93,9 +92,7 @@ def test_a_cursor_continues_identifier_hits_with_the_async_client(cluster, clien
     async def list_pages():
         site = cluster.state.get_site(OWN)
         async with AsyncClient(site.gateway_urls, site.tokens["analyst"], cluster.state.ca_file) as each:
-            return [
-                page async for page in search_pages_async(each, ACCOUNT, 2, terms=iter(["maria"]), **OPTIONS)
-            ]
+            return [page async for page in each.search_pages(ACCOUNT, 2, terms=iter(["maria"]), **OPTIONS)]
 
     pages, whole = asyncio.run(list_pages()), client.search(ACCOUNT, 100, terms=["maria"], **OPTIONS)
     assert list_keys(hit for page in pages for hit in page.identifier_hits) == list_keys(

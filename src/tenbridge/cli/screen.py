@@ -11,7 +11,7 @@ from typer import Option
 
 from tenbridge.cli.connection import Connection, add_connection_options
 from tenbridge.cli.input import check_encoding
-from tenbridge.cli.output import create_console, print_diagnostic, print_text
+from tenbridge.cli.output import create_console, escape_controls, print_diagnostic, print_text
 from tenbridge.cli.search_options import SitesOption
 from tenbridge.limits import MAX_TIMEOUT_MS
 from tenbridge.loading.options import InputFormat, LoadOptions, Quoting, normalize_name
@@ -22,7 +22,7 @@ if TYPE_CHECKING:
 
 app = typer.Typer()
 
-_MAX_PRINTED_PROBLEMS = 1_000
+_MAX_PRINTED_LINES = 50
 # Short, because the other sites' searches would wait behind a failing one. A later pass repeats it.
 _RETRY_TIMEOUT_S = 1.0
 _COLUMN = "COLUMN"
@@ -107,9 +107,6 @@ def screen_customers(
             raise
     rows = list(report.list_match_rows(customers, batches, progress.results))
     report.write_match_rows(output, rows)
-    _print_lines(
-        "NOTICE", list(dict.fromkeys(each for result in progress.results for each in result.notices))
-    )
     failures = []
     for site in sites:
         if unsearched := [
@@ -125,9 +122,9 @@ def screen_customers(
             f"warning: rows without a name or identifier: {report.format_row_ranges(empty_rows)}"
         )
     problems = _list_problems(customers)
-    if len(problems) > _MAX_PRINTED_PROBLEMS:
-        problems[_MAX_PRINTED_PROBLEMS:] = [f"{len(problems) - _MAX_PRINTED_PROBLEMS:,} more values"]
-    _print_lines("NOT SEARCHED", problems + failures)
+    notices = dict.fromkeys(f"NOTICE: {each}" for result in progress.results for each in result.notices)
+    lines = [*[f"NOT SEARCHED: {each}" for each in failures + problems], *notices]
+    _report_lines(lines, output.with_name(f"{output.name}.log"))
     print_text(
         f"Rows: {len(customers):,}. Rows with a match: {len({row.row for row in rows}):,}. "
         f"Matches in {output}: {len(rows):,}. Sites searched for all rows: "
@@ -145,9 +142,15 @@ def _list_problems(customers: "Sequence[Customer]") -> list[str]:
     return [f"row {customer.row}: {problem}" for customer in customers for problem in customer.problems]
 
 
-def _print_lines(label: str, lines: Sequence[str]) -> None:
-    for line in lines:
-        print_diagnostic(f"{label}: {line}")
+def _report_lines(lines: Sequence[str], log_path: Path) -> None:
+    from tenbridge.files import write_atomically
+
+    for line in lines[:_MAX_PRINTED_LINES]:
+        print_diagnostic(line)
+    log_path.unlink(missing_ok=True)
+    if len(lines) > _MAX_PRINTED_LINES:
+        write_atomically(log_path, "".join(f"{escape_controls(line)}\n" for line in lines).encode())
+        print_diagnostic(f"{len(lines) - _MAX_PRINTED_LINES:,} more lines; {log_path} lists them all.")
 
 
 @contextmanager

@@ -90,8 +90,6 @@ def search_documents(
     as_csv: Annotated[bool, typer.Option("--csv", help="Print the hits as CSV.")] = False,
 ) -> None:
     """Search all sites. With --all, the exit status is 1 if the list is incomplete."""
-    from tenbridge.client.paging import search_pages
-
     if as_json and as_csv:
         raise typer.BadParameter("it contradicts --json", param_hint="--csv")
     if not (query or names or identifiers):
@@ -118,7 +116,7 @@ def search_documents(
     try:
         with connection.open_gateway("analyst") as client:
             if lists_all:
-                for page in search_pages(client, text, MAX_K if k is None else k, **options):
+                for page in client.search_pages(text, MAX_K if k is None else k, **options):
                     pages.append(page)
             else:
                 pages.append(client.search(text, 10 if k is None else k, **options))

@@ -12,7 +12,16 @@ from urllib.parse import quote
 from msgspec import to_builtins
 from msgspec.structs import replace
 
-from tenbridge.client import access_requests, administration, backup, erasure, listing, load_lookups, upgrades
+from tenbridge.client import (
+    access_requests,
+    administration,
+    backup,
+    erasure,
+    listing,
+    load_lookups,
+    paging,
+    upgrades,
+)
 from tenbridge.client.batching import (
     DEFAULT_BATCH_SIZE,
     Batch,
@@ -501,6 +510,7 @@ class Client(SyncDriver):
     revoke_token = create_sync_method(administration.revoke_token)
     query_audit = create_sync_method(administration.query_audit)
     search_batch = create_sync_method(search_batch)
+    search_pages = paging.search_pages
     put_documents = create_sync_method(put_documents)
     put_training_pairs = create_sync_method(put_training_pairs)
     put_document = create_sync_method(put_document)
@@ -548,6 +558,7 @@ class AsyncClient(AsyncDriver):
     revoke_token = create_async_method(administration.revoke_token)
     query_audit = create_async_method(administration.query_audit)
     search_batch = create_async_method(search_batch)
+    search_pages = paging.search_pages_async
     put_documents = create_async_method(put_documents)
     put_training_pairs = create_async_method(put_training_pairs)
     put_document = create_async_method(put_document)

@@ -7,7 +7,6 @@ from itertools import count
 from typing import Any
 
 from tenbridge.client import Client
-from tenbridge.client.paging import search_pages
 from tenbridge.errors import (
     CursorExpiredError,
     InsufficientCoverageError,
@@ -125,8 +124,7 @@ class Screener:
     def _list_all_pages(self, batch: Batch, sites: list[str], exact: bool) -> tuple[list[Hit], list[str]]:
         """A site that is missing from an earlier page lists its hits later, so only the last page decides."""
         pages = list(
-            search_pages(
-                self._client,
+            self._client.search_pages(
                 QUERY,
                 MAX_K,
                 names=batch.names,

@@ -4,6 +4,7 @@ from tests.faults.checkers.access import check_access_requests
 from tests.faults.checkers.boundaries import check_coverage, check_site_boundaries
 from tests.faults.checkers.conditions import check_conditions
 from tests.faults.checkers.confirmations import check_confirmations
+from tests.faults.checkers.cursors import check_cursors
 from tests.faults.checkers.deadlines import check_deadlines
 from tests.faults.checkers.documents import check_deletes, check_durability, check_searchability
 from tests.faults.checkers.erasure import check_erasures
@@ -30,6 +31,7 @@ CHECKERS = {
     "ranking": check_ranking,
     "conditions": check_conditions,
     "identifiers": check_identifiers,
+    "cursors": check_cursors,
     "confirmations": check_confirmations,
     "policy": check_policies,
     "erasure": check_erasures,

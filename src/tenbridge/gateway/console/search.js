@@ -3,6 +3,7 @@
 import { callApi } from "./api.js";
 import { createButton, createElement, createField, createMultilineInput, createText, setChildren } from "./dom.js";
 import { createFilterControls } from "./filters.js";
+import { createPagingControls } from "./paging.js";
 import { createCoverage, createFailure, createResults } from "./results.js";
 
 // A person prefers a complete answer to a fast one.
@@ -11,6 +12,9 @@ const SEARCH_TIMEOUT_MS = 5_000;
 const QUOTED_PHRASE = /["“”„]([^"“”„]*)["“”]/g;
 const QUOTE = /["“”„]/g;
 const LETTER_OR_DIGIT = /[\p{L}\p{N}]/u;
+// A comma is a part of "Rossi, Maria" and of "9,500".
+const NAME_SEPARATOR = /[;\n]/;
+const TERM_SEPARATOR = /[;\n]|,\s/;
 
 export function createSearchPage(identity) {
   const query = createMultilineInput({
@@ -21,6 +25,11 @@ export function createSearchPage(identity) {
     placeholder: "Describe a case, or enter an account number",
   });
   const purpose = createElement("input", { maxlength: 1024, autocomplete: "off", placeholder: "Optional" });
+  const listAttributes = { autocomplete: "off", spellcheck: "false" };
+  const names = createMultilineInput({ ...listAttributes, placeholder: "Maria Rossi; Nordvik S.A." });
+  names.addEventListener("input", () => (query.required = !names.value.trim()));
+  const excludedTerms = createMultilineInput({ ...listAttributes, placeholder: "resolved; false positive" });
+  const listFields = [createField("Names", names), createField("Exclude", excludedTerms)];
   const hitCount = createText(
     "select",
     [10, 25, 50, 100].map((count) => createText("option", String(count))),
@@ -41,7 +50,9 @@ export function createSearchPage(identity) {
     clearAnswer();
     try {
       const body = {
-        ...parseQuery(query.value),
+        ...parseQuery(query.value.trim() ? query.value : names.value.replace(QUOTE, "")),
+        names: splitList(names.value, NAME_SEPARATOR),
+        exclude_terms: splitList(excludedTerms.value, TERM_SEPARATOR),
         ...filters.readOptions(),
         k: Number(hitCount.value),
         purpose: purpose.value || undefined,
@@ -66,9 +77,16 @@ export function createSearchPage(identity) {
       const retry =
         response.notices.some(({ code }) => code === "phrase_required") &&
         createText("div", createButton("Ignore the quotes", searchWithoutQuotes));
-      setChildren(summary, createCoverage(response, body));
-      setChildren(results, retry, createResults(response, body, identity, { selectedHolder, onVersionChange }));
-      filters.suggestFields([...(response.identifier_hits ?? []), ...response.hits]);
+      const hits = createElement("div.stack");
+      const onResponse = (pages) => {
+        setChildren(summary, createCoverage(pages, body));
+        setChildren(hits, createResults(pages, body, identity, { selectedHolder, onVersionChange }));
+        filters.suggestFields([...(pages.identifier_hits ?? []), ...pages.hits]);
+      };
+      const onRestart = () => runSearch(body, filterNotices);
+      const paging = response.hits.length > 0 && createPagingControls(body, response, { onResponse, onRestart });
+      onResponse(response);
+      setChildren(results, retry, hits, paging);
     } catch (error) {
       if (ownNumber === searchNumber) setChildren(summary, createFailure(error));
     }
@@ -91,11 +109,17 @@ export function createSearchPage(identity) {
       'Put a "phrase in quotes" to require it. Identifiers also match with spaces or dashes. ' +
         "Every searched bank records the purpose.",
     ),
+    createText("div.filters", createText("div.toolbar", listFields)),
     filters.element,
   );
   // The browser blocks an invalid form without a submit event. The previous answer is not the answer to it.
   form.addEventListener("invalid", clearAnswer, { capture: true });
   return createText("div.stack", form, summary, results);
+}
+
+function splitList(text, separator) {
+  const items = text.split(separator).map((item) => item.trim());
+  return items.some(Boolean) ? items.filter(Boolean) : undefined;
 }
 
 /** The quotes stay in the query, from which the gateway derives its notices about phrases and operators. */

@@ -1,0 +1,98 @@
+"""Further pages, names, excluded terms and the export, in the browser."""
+
+import csv
+import io
+from pathlib import Path
+
+import pytest
+from playwright.sync_api import expect
+
+from tests.console.support import click_button, submit_query
+from tests.support.commands import run_command
+
+HOSTILE_ID = '=HYPERLINK("x")'
+
+
+@pytest.fixture(scope="module", autouse=True)
+def load_documents(cluster):
+    for site in cluster.site_names:
+        documents = [
+            {"id": f"note-{index}", "text": "cash deposits" + ", resolved" * (index % 2)}
+            for index in range(8)
+        ]
+        documents += [
+            {"id": "customer", "text": "Visit by ROSSI, Maria"},
+            {"id": "other", "text": "Maria Bianchi"},
+        ]
+        cluster.create_client(site, "loader").put_documents(documents)
+    metadata = {"@note": "a;=1", "card": 4417123456789113999, "debit": -5, "tags": ["é"]}
+    cluster.create_client("site-00", "loader").put_document(HOSTILE_ID, "+cash deposits\r\n-1", metadata)
+
+
+def list_hits(page):
+    return page.locator("ol.list > li")
+
+
+def export_rows(page, button_name):
+    with page.expect_download() as download:
+        click_button(page, button_name)
+    content = Path(download.value.path()).read_bytes().decode("utf-8-sig")
+    return download.value.suggested_filename, list(csv.DictReader(io.StringIO(content, newline="")))
+
+
+def test_pages_and_the_export_list_every_hit_once(cluster, open_console):
+    page = open_console("site-00", "analyst")
+    submit_query(page, '"cash deposits"')
+    expect(list_hits(page)).to_have_count(10)
+    assert len(export_rows(page, "Export shown hits")[1]) == 10
+    click_button(page, "Show more")
+    expect(list_hits(page)).to_have_count(20)
+    file_name, rows = export_rows(page, "Export all hits")
+    arguments = ("search", '"cash deposits"', "--csv", "--all", "--directory", cluster.directory)
+    expected = list(csv.DictReader(io.StringIO(run_command(*arguments).stdout)))
+    assert (file_name, len(rows), rows) == ("hits.csv", 25, expected)
+    (hostile_row,) = [row for row in rows if row["id"] == f"'{HOSTILE_ID}"]
+    assert (hostile_row["text"], hostile_row["metadata.@note"]) == ("'+cash deposits\n'-1", "a;'=1")
+    click_button(page, "Show more")
+    expect(list_hits(page)).to_have_count(25)
+    expect(page.get_by_role("button", name="Show more")).to_have_count(0)
+
+
+def test_names_need_no_query_and_terms_are_excluded(open_console):
+    page = open_console("site-00", "analyst")
+    page.get_by_label("Names").fill("Maria Rossi; Absent Person")
+    page.get_by_label("Names").press("Enter")
+    expect(list_hits(page).locator(".name")).to_have_text(["customer"] * 3)
+    page.get_by_label("Names").fill("Absent Person")
+    page.get_by_label("Names").press("Enter")
+    expect(page.get_by_text("No match at any bank.")).to_be_visible()
+    page.get_by_label("Names").fill("")
+    page.get_by_label("Exclude").fill("resolved, other words")
+    page.get_by_label("Results").select_option("25")
+    submit_query(page, '"cash deposits"')
+    expect(list_hits(page)).to_have_count(13)
+
+
+def test_an_export_without_a_bank_says_so(cluster, open_console):
+    admin = cluster.create_client("site-02", "admin")
+    admin.change_policy(serve_foreign=False)
+    try:
+        page = open_console("site-00", "analyst")
+        submit_query(page, '"cash deposits"')
+        file_name, rows = export_rows(page, "Export all hits")
+    finally:
+        admin.change_policy(serve_foreign=True)
+    assert (file_name, len(rows)) == ("hits-incomplete.csv", 17)
+    expect(page.get_by_text("Exported 17 hits, without those of some banks")).to_be_visible()
+
+
+def test_a_cutover_offers_a_new_search(cluster, open_console):
+    page, client = open_console("site-00", "analyst"), cluster.create_client()
+    submit_query(page, "cash")
+    expect(list_hits(page)).to_have_count(10)
+    coordinator = cluster.create_coordinator_client()
+    version = coordinator.publish_model(coordinator.download_weights(client.get_status().active_version))
+    cluster.wait_until(lambda: client.search("cash", timeout_ms=30_000).model_version == version)
+    click_button(page, "Show more")
+    click_button(page, "Search again")
+    expect(page.get_by_role("status")).to_contain_text(f"Model version {version}")
