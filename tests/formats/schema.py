@@ -15,9 +15,12 @@ from msgspec import inspect
 
 import tenbridge
 from tenbridge.config import Consortium
+from tenbridge.protocol.api import SearchRequest
+from tenbridge.protocol.documents import compute_shard, hash_document_id
 from tenbridge.protocol.feature_levels import (
     FIRST_LEVEL,
     SUPPORTED_LEVEL,
+    encode_record,
     find_structs,
     get_field_gate,
     get_struct_level,
@@ -26,6 +29,8 @@ from tenbridge.protocol.method import Method
 from tenbridge.rollout.state import Checkpoint
 from tenbridge.storage.commands import Command
 from tenbridge.storage.document_store import FORMAT_VERSION
+from tenbridge.terms.filters import create_selection
+from tenbridge.terms.text import find_identifiers
 from tenbridge.transport.frames import HEADER
 
 DIRECTORY = Path(__file__).with_name("schemas")
@@ -45,6 +50,14 @@ UNSHARED_MODULES = tuple(
 )
 # `omit_defaults` omits a value only if it is the very object of the default, so that must be a singleton.
 OMITTED_DEFAULTS = (None, False, 0, "", b"", ())
+EXAMPLE_SEARCHES = {
+    "identifiers": {"query": "GB29 NWBK 6016 1331 9268 19, 4417-1234-5678 and +44 7700 900123"},
+    "terms": {"terms": ["Wire transfer", "Müller", "$9,500.00", "2020-03-15", "a@example.com", "洗钱"]},
+    "filter": {
+        "filter": {"branch": ["North", 7, True], "amount": {"gte": 5.5}, "date": {"lt": "2020-03-15"}}
+    },
+    "names": {"names": ["Maria O'Dwyer"]},
+}
 
 
 def list_shared_modules(package=tenbridge):
@@ -168,9 +181,23 @@ def _describe_default(field):
     return "unset" if value in (msgspec.UNSET, msgspec.NODEFAULT) else repr(msgspec.to_builtins(value))
 
 
+def list_example_lines():
+    """Hashes and keys travel as plain numbers and bytes, so only examples reveal a change of them."""
+    values = {"shards": [compute_shard(each, 64) for each in ("case-1", "case-1#chunk=2", "dossier-é")]}
+    values["id digest"] = hash_document_id(b"case-1")
+    for name, fields in EXAMPLE_SEARCHES.items():
+        request = SearchRequest(**{"query": "fraud"} | fields)
+        values[name] = [create_selection(request), find_identifiers(request.query)]
+    return {
+        f"example {name} sha256={hashlib.sha256(encode_record(value)).hexdigest()[:16]}"
+        for name, value in values.items()
+    }
+
+
 def create_schema():
     schema = Schema(*list_roots(), Command)
     schema.lines[FIRST_LEVEL] |= {f"frame header={HEADER.format}", f"shard format={FORMAT_VERSION}"}
+    schema.lines[FIRST_LEVEL] |= list_example_lines()
     return schema
 
 
