@@ -336,7 +336,7 @@ def test_identifier_in_metadata_follows_the_released_fields(cluster, open_consol
     assert list_evidence() == ([("site-01", 1)], ["possible_match"])
     submit_query(page, '"2718 2818 2845"')
     expect(section.locator("li bdi")).to_have_text(["field-holder"])
-    expect(section).to_contain_text("Holds the identifier in its text or in a field.")
+    expect(section).to_contain_text("Holds 2718 2818 2845 in its text or in a field.")
     loader.delete_document("field-holder")
     assert list_evidence() == ([], [])
     loader.put_document("field-holder", "a note", {"account": 271828182845})

@@ -6,7 +6,12 @@ import pytest
 from tenbridge.config import Settings
 from tenbridge.protocol.status import BuildProgress
 from tenbridge.protocol.versions import Manifest, ModelReference, RolloutRecord
-from tenbridge.rollout.progress import estimate_remaining_time, list_blockers, select_poll_interval
+from tenbridge.rollout.progress import (
+    estimate_remaining_time,
+    list_blockers,
+    list_refusing_sites,
+    select_poll_interval,
+)
 from tenbridge.rollout.quorums import change_membership, compute_activation_quorum, compute_required
 from tenbridge.rollout.recovery import recover_checkpoint, select_recovered_manifests
 from tenbridge.rollout.state import REPORT_FRESHNESS_S, RolloutState, SiteReport
@@ -283,6 +288,9 @@ def test_overdue_cutover_waits_only_if_a_ready_site_would_lose_its_coverage(bloc
             state.reports[site], blocks_members=True, blocked_members=blocked_members
         )
     assert [state.may_omit_late_sites(now) for now in (TIMEOUT_S - 1, TIMEOUT_S)] == [False, True]
+    refusing_sites = list_refusing_sites(state, TIMEOUT_S)
+    assert refusing_sites == ([state.sites[index] for index in blocks] if expected_version == 1 else [])
+    assert (estimate_remaining_time(state, TIMEOUT_S) == 0) == (expected_version == 2)
     assert advance_state(state, TIMEOUT_S)[0] == expected_version
 
 

@@ -18,6 +18,8 @@ RequestId = Annotated[str, typer.Argument(metavar="REQUEST_ID")]
 Note = Annotated[str | None, typer.Option(help="A message to the requester.")]
 Limit = Annotated[int, typer.Option(help="Requests per page.")]
 Cursor = Annotated[str | None, typer.Option(help="Continue after the previous page.")]
+Member = Annotated[str | None, typer.Option(help="List only the requests between you and this site.")]
+OldestFirst = Annotated[bool, typer.Option("--oldest-first", help="Reverse the order.")]
 # The gateway validates the value and names the valid ones.
 State = Annotated[
     Any, typer.Option(parser=str, metavar="STATE", help="pending, approved, declined or ended.")
@@ -45,11 +47,18 @@ def list_requests(
     state: State = None,
     limit: Limit = 50,
     cursor: Cursor = None,
+    member: Member = None,
+    oldest_first: OldestFirst = False,
     as_json: JsonFlag = False,
 ) -> None:
     """List your own requests, newest first."""
     with connection.open_gateway("analyst") as client:
-        _print_page(client.list_access_requests(state, limit=limit, cursor=cursor), as_json)
+        _print_page(
+            client.list_access_requests(
+                state, limit=limit, cursor=cursor, site=member, order="oldest" if oldest_first else "newest"
+            ),
+            as_json,
+        )
 
 
 @app.command("show")
@@ -67,11 +76,18 @@ def list_inbox(
     state: State = None,
     limit: Limit = 50,
     cursor: Cursor = None,
+    member: Member = None,
+    oldest_first: OldestFirst = False,
     as_json: JsonFlag = False,
 ) -> None:
     """List the requests for your site's documents, newest first."""
     with connection.open_gateway("approver") as client:
-        _print_page(client.list_access_inbox(state, limit=limit, cursor=cursor), as_json)
+        _print_page(
+            client.list_access_inbox(
+                state, limit=limit, cursor=cursor, site=member, order="oldest" if oldest_first else "newest"
+            ),
+            as_json,
+        )
 
 
 @app.command("review")
@@ -84,6 +100,8 @@ def review_request(connection: Connection, request_id: RequestId, as_json: JsonF
         print_json(review)
         return
     _print_request(review.request, as_json=False)
+    if review.is_requester_blocked:
+        print_text(f"BLOCKED: {review.request.requester_site} can read approved content once its block ends")
     if (document := review.document) is not None:
         _print_content(f"Document, revision {document.revision}", document.metadata, document.text)
 
@@ -160,6 +178,10 @@ def _print_page(page: "AccessRequestPage", as_json: bool) -> None:
         print_json(page)
         return
     _print_rows(page.requests)
+    if page.site_counts:
+        print_text(
+            "By member: " + ", ".join(f"{site} {count:,}" for site, count in sorted(page.site_counts.items()))
+        )
     if page.next_cursor is not None:
         print_text(f"More: --cursor {page.next_cursor}")
     for missing in page.missing_sites:

@@ -16,6 +16,7 @@ from tenbridge.protocol.access_api import (
     DeniableState,
     Denial,
     NewAccessRequest,
+    PageOrder,
     PageQuery,
 )
 from tenbridge.protocol.access_requests import parse_request_id
@@ -39,9 +40,11 @@ def list_access_requests(
     *,
     limit: int = 50,
     cursor: str | None = None,
+    site: str | None = None,
+    order: PageOrder = "newest",
 ) -> Operation[AccessRequestPage]:
-    """Return a page of your own requests, newest first and without their content."""
-    return _fetch_page(session, _OWN_PATH, PageQuery(state, limit, cursor))
+    """Return a page of your own requests, to all sites or to `site`, without their content."""
+    return _fetch_page(session, _OWN_PATH, PageQuery(state, limit, cursor, site, order))
 
 
 def get_access_request(session: Session, /, request_id: str) -> Operation[AccessRequest]:
@@ -56,9 +59,11 @@ def list_access_inbox(
     *,
     limit: int = 50,
     cursor: str | None = None,
+    site: str | None = None,
+    order: PageOrder = "newest",
 ) -> Operation[AccessRequestPage]:
-    """Return a page of the requests for this site's documents, newest first."""
-    return _fetch_page(session, _INBOX_PATH, PageQuery(state, limit, cursor))
+    """Return a page of the requests for this site's documents, from all sites or from `site`."""
+    return _fetch_page(session, _INBOX_PATH, PageQuery(state, limit, cursor, site, order))
 
 
 def review_access_request(session: Session, /, request_id: str) -> Operation[AccessReview]:

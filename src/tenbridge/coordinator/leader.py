@@ -29,7 +29,7 @@ from tenbridge.protocol.coordinator_api import (
 )
 from tenbridge.protocol.versions import Manifest
 from tenbridge.registry.leadership import LeadershipLostError
-from tenbridge.rollout.progress import estimate_remaining_time, list_blockers
+from tenbridge.rollout.progress import estimate_remaining_time, list_blockers, list_refusing_sites
 from tenbridge.rollout.signing import sign_message
 from tenbridge.rollout.state import RolloutState
 from tenbridge.service import TaskSet
@@ -189,6 +189,7 @@ class Leader:
             record=state.record,
             estimated_remaining_s=estimate_remaining_time(state, now),
             blockers=list_blockers(state, now),
+            refusing_sites=list_refusing_sites(state, now),
             sites=[self._describe_site(site, now) for site in state.sites],
             running_round=self.rounds.get_running_round(),
             next_round_time=self.rounds.get_next_round_time() - now + self._context.read_wall_time(),

@@ -23,4 +23,5 @@ async def describe_consortium(service: CoordinatorService, caller: Identity, _: 
         ],
         models=models[::-1][:MAX_HISTORY_LENGTH],
         rounds=[leader.get_round(number) for number in round_numbers],
+        refusing_sites=status.refusing_sites,
     )

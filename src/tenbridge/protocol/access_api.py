@@ -10,6 +10,7 @@ MAX_PAGE_SIZE = 200
 REDACTION_MARKER = "[redacted]"
 
 AccessRequestState = Literal["pending", "approved", "declined", "ended"]
+PageOrder = Literal["newest", "oldest"]
 DeniableState = Literal["pending", "approved"]
 EndReason = Literal["document_deleted", "document_private", "content_changed"]
 Remark = Annotated[str, Meta(max_length=2_000)]
@@ -44,11 +45,13 @@ class Denial(RequestBody, frozen=True):
 
 
 class PageQuery(RequestBody, frozen=True):
-    """`cursor` is the previous page's `next_cursor`."""
+    """`cursor` is the previous page's `next_cursor`. `site` selects the other side of the requests."""
 
     state: AccessRequestState | None = None
     limit: Annotated[int, Meta(ge=1, le=MAX_PAGE_SIZE)] = 50
     cursor: Annotated[str, Meta(min_length=1, max_length=200)] | None = None
+    site: Annotated[str, Meta(max_length=63)] | None = None
+    order: PageOrder = "newest"
 
 
 class ReleasedContent(Struct, frozen=True):
@@ -85,15 +88,23 @@ class AccessRequest(Struct, frozen=True, kw_only=True):
 
 
 class AccessRequestPage(Struct, frozen=True):
-    """Newest first. Requests to `missing_sites` are absent."""
+    """Requests to `missing_sites` are absent.
+
+    In the inbox, `site_counts` has each member's number of requests in the selected state, on all pages.
+    """
 
     requests: list[AccessRequest]
     next_cursor: str | None
     missing_sites: list[MissingSite]
+    site_counts: dict[str, int] | None = None
 
 
 class AccessReview(Struct, frozen=True):
-    """`document` is the current revision, or null once the request is declined or has ended."""
+    """`document` is the current revision, or null once the request is declined or has ended.
+
+    `is_requester_blocked` says that the policy refuses the requester's site. It is null if that is unknown.
+    """
 
     request: AccessRequest
     document: DocumentResponse | None
+    is_requester_blocked: bool | None = None

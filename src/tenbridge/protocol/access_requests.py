@@ -28,8 +28,11 @@ def create_unknown_request_error(request_id: str) -> NotFoundError:
     return NotFoundError(f"request_id={reprlib.repr(request_id)} names no access request that you may read")
 
 
-def select_newest(requests: Iterable[AccessRequest], limit: int) -> list[AccessRequest]:
-    return sorted(requests, key=lambda request: request.cursor, reverse=True)[:limit]
+def select_page(requests: Iterable[AccessRequest], page: PageQuery) -> list[AccessRequest]:
+    """Return one request more than `page.limit`, which tells that another page exists."""
+    return sorted(requests, key=lambda request: request.cursor, reverse=page.order == "newest")[
+        : page.limit + 1
+    ]
 
 
 class Submission(Struct, frozen=True):
@@ -63,6 +66,13 @@ class ShardPageQuery(Struct, frozen=True):
     shard: int
     requester: tuple[str, str] | None
     page: PageQuery
+
+
+class ShardPage(Struct, frozen=True):
+    """`site_counts` is as in `AccessRequestPage`, and empty for one requester's list."""
+
+    requests: list[AccessRequest]
+    site_counts: dict[str, int]
 
 
 class RequesterQuery(Struct, frozen=True):
@@ -101,5 +111,5 @@ ADD_ACCESS_REQUEST = Method("add_access_request", AccessRequest, AccessRequest, 
 READ_ACCESS_REQUEST = Method("read_access_request", str, bytes, Caller.OWN_NODE)
 REVIEW_ACCESS_REQUEST = Method("review_access_request", str, bytes, Caller.OWN_GATEWAY)
 DECIDE_ACCESS_REQUEST = Method("decide_access_request", Decision, bytes, Caller.OWN_GATEWAY)
-LIST_ACCESS_REQUESTS = Method("list_access_requests", ShardPageQuery, list[AccessRequest], _OWN)
+LIST_ACCESS_REQUESTS = Method("list_access_requests", ShardPageQuery, ShardPage, _OWN)
 LIST_REQUESTERS = Method("list_requesters", RequesterQuery, set[str], Caller.OWN_NODE)

@@ -85,7 +85,7 @@ class SiteRolloutStatus(Struct, frozen=True, kw_only=True):
 
 
 class CoordinatorStatus(Struct, frozen=True, kw_only=True):
-    """`blockers` says in words what the next cutover waits for."""
+    """`blockers` says in words what the next cutover waits for, such as the blocks of `refusing_sites`."""
 
     leader: str
     epoch: int
@@ -97,3 +97,4 @@ class CoordinatorStatus(Struct, frozen=True, kw_only=True):
     sites: list[SiteRolloutStatus]
     running_round: RoundInfo | None
     next_round_time: float
+    refusing_sites: list[str] = []

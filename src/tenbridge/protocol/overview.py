@@ -11,7 +11,8 @@ MAX_HISTORY_LENGTH = 12
 class ConsortiumOverview(Struct, frozen=True, kw_only=True):
     """`models` and `rounds` hold the newest 12, newest first. `active_version` is null unless confirmed.
 
-    Builds list no `blockers`, which would reveal a site's node names and document counts.
+    Builds list no `blockers`, which would reveal a site's node names and document counts. `refusing_sites`
+    is set while their blocks hold a cutover beyond the rollout timeout.
     """
 
     active_version: int | None
@@ -21,6 +22,7 @@ class ConsortiumOverview(Struct, frozen=True, kw_only=True):
     sites: list[SiteRolloutStatus]
     models: list[ModelInfo]
     rounds: list[RoundInfo]
+    refusing_sites: list[str] = []
 
 
 class CallerIdentity(Struct, frozen=True):

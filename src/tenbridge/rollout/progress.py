@@ -29,16 +29,26 @@ def list_blockers(state: RolloutState, now: float) -> list[str]:
                 f"{len(record.members)} sites; {compute_activation_quorum(record)} suffice after "
                 f"rollout_timeout_s, of which {_get_remaining_timeout(state, now):.0f} s remain"
             )
-        if state.may_omit_late_sites(now) and not state.keeps_coverage(record.building, now):
-            blockers += [
-                f"{site} refuses other members, so it does not count for the coverage"
-                for site, report in sorted(state.reports.items())
-                if report.blocks_members or not report.serves_members
-            ]
+        blockers += [
+            f"{site} refuses other members, so it does not count for the coverage"
+            for site in list_refusing_sites(state, now)
+        ]
     for site in state.sites:
         if site not in record.members:
             blockers.append(f"{_describe_late_site(state, site, record.active, now)} (not yet a member)")
     return blockers + _describe_recovering_sites(state, now)
+
+
+def list_refusing_sites(state: RolloutState, now: float) -> list[str]:
+    """Return the sites whose blocks keep an overdue cutover from leaving the late sites behind."""
+    building = state.record.building
+    if building is None or not state.may_omit_late_sites(now) or state.keeps_coverage(building, now):
+        return []
+    return [
+        site
+        for site, report in sorted(state.reports.items())
+        if report.blocks_members or not report.serves_members
+    ]
 
 
 def _describe_recovering_sites(state: RolloutState, now: float) -> list[str]:
@@ -62,6 +72,8 @@ def estimate_remaining_time(state: RolloutState, now: float) -> float | None:
     quorum = compute_activation_quorum(record)
     if len(estimates) < quorum:
         return None
+    if list_refusing_sites(state, now):
+        return estimates[-1] if len(estimates) == len(record.members) else None
     with_quorum_s = max(estimates[quorum - 1], _get_remaining_timeout(state, now))
     return min(with_quorum_s, estimates[-1]) if len(estimates) == len(record.members) else with_quorum_s
 

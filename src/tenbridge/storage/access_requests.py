@@ -5,7 +5,8 @@ A change is written in the document store's batch, so a delete and the end of it
 
 import hashlib
 import heapq
-from collections import defaultdict
+import operator
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Mapping
 from itertools import repeat
 
@@ -16,6 +17,7 @@ from tenbridge.errors import ConflictError, InvalidRequestError, LimitExceededEr
 from tenbridge.protocol.access_api import (
     REDACTION_MARKER,
     AccessRequest,
+    AccessRequestState,
     Approval,
     EndReason,
     PageQuery,
@@ -241,16 +243,25 @@ class AccessRequestStore:
 
     def list_requests(self, requester: tuple[str, str] | None, page: PageQuery) -> list[AccessRequest]:
         """Return one request more than `page.limit`, which tells that another page exists."""
-        request_ids = self._headers if requester is None else self._ids_by_member.get(requester[0], ())
+        site = page.site if requester is None else requester[0]
+        request_ids = self._headers if site is None else self._ids_by_member.get(site, ())
+        select, is_later = (
+            (heapq.nlargest, operator.lt) if page.order == "newest" else (heapq.nsmallest, operator.gt)
+        )
         matches = (
             header
             for header in map(self._headers.__getitem__, request_ids)
             if page.state in (None, header.request.state)
-            and (page.cursor is None or header.cursor < page.cursor)
+            and (page.cursor is None or is_later(header.cursor, page.cursor))
             and (requester is None or header.request.requester == requester[1])
         )
-        newest = heapq.nlargest(page.limit + 1, matches, key=lambda header: header.cursor)
-        return [self._add_remarks(header.request) for header in newest]
+        selected = select(page.limit + 1, matches, key=lambda header: header.cursor)
+        return [self._add_remarks(header.request) for header in selected]
+
+    def count_requests(self, state: AccessRequestState | None) -> dict[str, int]:
+        """Return the number of each member's requests in `state`, or in any."""
+        requests = (header.request for header in self._headers.values())
+        return dict(Counter(each.requester_site for each in requests if state in (None, each.state)))
 
     def list_requesters(self, site: str) -> set[str]:
         return {

@@ -1,5 +1,6 @@
 // Calls the gateway.
 
+import { describeProblem } from "./problems.js";
 import { getSessionId, getToken } from "./session.js";
 
 const TIMEOUT_MS = 30_000;
@@ -9,6 +10,7 @@ const RESPONSE_MEMBERS = [
   [/^GET v1\/status$/, ["site", "active_version", "problems"]],
   [/^GET v1\/consortium$/, ["active_version", "sites", "models"]],
   [/^POST v1\/search$/, ["model_version", "hits", "coverage", "missing_sites"]],
+  [/^POST v1\/search\/batch$/, ["results"]],
   [/^GET v1\/access-(requests|inbox)\?/, ["requests", "next_cursor", "missing_sites"]],
   [/^GET v1\/access-inbox\//, ["request", "document"]],
   [/^(GET|POST) v1\/access-(requests|inbox)/, ["request_id", "requester_site", "state"]],
@@ -18,7 +20,7 @@ const PROBLEM_MEMBERS = ["type", "title", "status", "code", "detail"];
 /** `problem` is the RFC 9457 body of the response. */
 export class ApiError extends Error {
   constructor(problem) {
-    super(problem.detail);
+    super(describeProblem(problem));
     this.problem = problem;
   }
 }

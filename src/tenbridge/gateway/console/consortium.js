@@ -108,12 +108,22 @@ function createOverview(overview, identity) {
 }
 
 /** The overview's time is an estimate only if every bank expects to finish by then. */
-function describeCutover({ sites, building_version: version, estimated_remaining_s: remainingSeconds }) {
+function describeCutover(overview) {
+  const { sites, building_version: version, estimated_remaining_s: remainingSeconds } = overview;
+  const listLateBanks = (isInTime) =>
+    sites.filter((site) => !site.reachable || !site.builds.some(isInTime)).map(({ site }) => site).join(", ");
+  const unreadyBanks = listLateBanks((build) => build.version === version && build.ready);
+  if (overview.refusing_sites?.length)
+    return (
+      `The cutover waits for ${unreadyBanks}, beyond the rollout timeout: other members are blocked at ` +
+      `${overview.refusing_sites.join(", ")}, so too few banks would answer their searches`
+    );
   const isOnTime = (build) =>
     build.version === version && (build.ready || (build.estimated_remaining_s ?? Infinity) <= remainingSeconds);
-  if (remainingSeconds === null || sites.every((site) => site.reachable && site.builds.some(isOnTime)))
-    return `Cutover ${formatFinish(remainingSeconds)}`;
-  return `The cutover waits for late banks. The rollout timeout ends that ${formatFinish(remainingSeconds)}`;
+  if (remainingSeconds === null && unreadyBanks) return `The cutover waits for ${unreadyBanks}`;
+  const lateBanks = listLateBanks(isOnTime);
+  if (!lateBanks) return `Cutover ${formatFinish(remainingSeconds)}`;
+  return `The cutover waits for ${lateBanks}. The rollout timeout ends that ${formatFinish(remainingSeconds)}`;
 }
 
 function describeRunningRound({ phase, awaited_sites: awaitedSites = [] }) {

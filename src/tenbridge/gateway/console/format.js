@@ -9,7 +9,7 @@ const MISSING_REASONS = {
   incomplete: "could search only a part of its documents",
   version_not_ready: "is still building the index of this model version",
   overloaded: "is overloaded",
-  refused: "is closed to your bank, or your bank's quota there is used up",
+  refused: "is closed to your bank, requires a purpose, or your bank's quota there is used up",
   withheld: "does not release a field of the filter",
 };
 

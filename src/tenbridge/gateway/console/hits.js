@@ -1,36 +1,25 @@
-// A list of hits, and the dialog that requests access to one.
+// A list of hits.
 
-import { callApi } from "./api.js";
-import {
-  createBadge,
-  createButton,
-  createElement,
-  createField,
-  createForm,
-  createMetadata,
-  createText,
-  openDialog,
-  setChildren,
-} from "./dom.js";
+import { createAccessActions } from "./access-action.js";
+import { createBadge, createButton, createMetadata, createText, setChildren } from "./dom.js";
 
 const PREVIEW_LENGTH = 420;
 
-export const createHitList = (hits, identity, ranking, holdsIdentifier) =>
-  createText(
+/** `nameIdentifiers(hit)` is given if the hits hold an identifier, and returns its text or an element. */
+export function createHitList(hits, identity, ranking, nameIdentifiers) {
+  const createAction = createAccessActions();
+  return createText(
     "ol.card.list",
-    hits.map((hit) => createHit(hit, identity, ranking, holdsIdentifier)),
+    hits.map((hit) => createHit(hit, identity, ranking, nameIdentifiers, createAction)),
   );
+}
 
-function createHit(hit, identity, ranking, holdsIdentifier) {
+function createHit(hit, identity, ranking, nameIdentifiers, createAction) {
   const isOwn = hit.site === identity.site;
-  const action = createElement("span.action");
-  const onRequested = () =>
-    setChildren(action, createElement("a", { href: "#requests" }, "Access requested"));
-  if (!isOwn)
-    setChildren(
-      action,
-      createButton("Request access", () => openRequestDialog(hit, onRequested)),
-    );
+  const holding = nameIdentifiers && ["Holds ", nameIdentifiers(hit), " in its text or in a field. "];
+  const names = Object.entries(hit.matched_names ?? {}).map(([name, kind]) => `Name: ${name} (${kind})`).join(", ");
+  // An identifier in a field or in another spelling is no scored word.
+  const hasMatches = ranking === "hybrid" && !names && (!holding || hit.matched_terms?.length > 0);
   return createText(
     "li",
     createText(
@@ -38,17 +27,16 @@ function createHit(hit, identity, ranking, holdsIdentifier) {
       createBadge(isOwn ? "info" : "neutral", isOwn ? `${hit.site} · your bank` : hit.site),
       createText("bdi.name", hit.id),
       createText("span.score", `score ${hit.score.toFixed(2)}`),
-      action,
+      isOwn ? createText("span.action") : createAction(hit),
     ),
-    ranking === "hybrid" && createText("p.muted.matches", describeMatches(hit.matched_terms, holdsIdentifier)),
+    (holding || names || hasMatches) &&
+      createText("p.muted.matches", holding, names, hasMatches && describeMatches(hit.matched_terms)),
     isOwn && createPreview(hit.text ?? ""),
     createMetadata(hit.metadata),
   );
 }
 
-/** An identifier in a field or in another spelling is no scored word. */
-function describeMatches(terms, holdsIdentifier) {
-  if (holdsIdentifier && !terms?.length) return "Holds the identifier in its text or in a field.";
+function describeMatches(terms) {
   if (!terms) return "This bank does not say which words match.";
   return terms.length ? `Contains: ${terms.join(", ")}` : "Contains none of the scored words as typed.";
 }
@@ -61,32 +49,4 @@ function createPreview(text) {
     setChildren(paragraph, `${text.slice(0, index)}… `, showAll);
   }
   return paragraph;
-}
-
-function openRequestDialog(hit, onRequested) {
-  const justification = createElement("textarea", { required: true, rows: 4, maxlength: 2000 });
-  // One key for the dialog: sending again after a timeout does not create a second request.
-  const headers = { "Idempotency-Key": crypto.randomUUID() };
-  openDialog("Request access", (close) => {
-    async function sendRequest() {
-      const body = { site: hit.site, id: hit.id, justification: justification.value };
-      await callApi("v1/access-requests", { body, headers });
-      close();
-      onRequested();
-    }
-    return createForm(
-      "The request was not confirmed",
-      sendRequest,
-      createText(
-        "p",
-        createText("b", hit.site),
-        " decides what to release of ",
-        createText("bdi.name", hit.id),
-        ".",
-      ),
-      createField("Justification", justification),
-      createText("p.muted", "That bank's approver sees your name and this text."),
-      createText("div.buttons", createButton("Cancel", close), createText("button.primary", "Send request")),
-    );
-  });
 }

@@ -33,9 +33,10 @@ const describeRequester = (request) => [
 ];
 
 /** A closed site refuses reviews, but its approvals must be checked and withdrawn before it reopens. */
-const openRefused = (request, reload, notice) => openReview({ request, isRefused: true }, reload, notice);
+const openRefused = (request, ...others) => openReview({ request, isRefused: true }, ...others);
 
-function openReview({ request, document: reviewed, isRefused = false }, reload, notice = null, noteText = "") {
+function openReview(review, reload, confirm, notice = null, noteText = "") {
+  const { request, document: reviewed, is_requester_blocked: isBlocked, isRefused = false } = review;
   // Another approver has declined the request, or the document was removed, since the list was loaded.
   if (!reviewed && !isRefused) return reload();
   const isPending = request.state === "pending";
@@ -49,20 +50,21 @@ function openReview({ request, document: reviewed, isRefused = false }, reload, 
     async function sendDecision({ value: decision }) {
       const fields = decision === "approval" ? selection.read() : { if_state: request.state };
       const body = { note: note.value || undefined, ...fields };
+      let decided;
       try {
-        await callApi(`${path}/${decision}`, { body });
+        decided = await callApi(`${path}/${decision}`, { body });
       } catch (error) {
         const { code, status, state } = error.problem;
         if (code === "signed_out" || status === 400) throw error;
         reload();
         // The decision may take effect after this reload.
         dialog.addEventListener("close", reload);
-        if (status !== 409 || state || !dialog.open) throw new Error(describeFailedDecision(error.problem));
+        if (status !== 409 || state || !dialog.open) throw new Error(describeFailedDecision(error));
         const title = "The document has changed, and nothing was released. Review its new content.";
-        openReview(await callApi(path), reload, createError(title, error), note.value);
+        openReview(await callApi(path), reload, confirm, createError(title, error), note.value);
       }
       close();
-      reload();
+      if (decided) confirm(decided, describeDecision(decided));
     }
     const form = createForm(
       "The decision was not confirmed",
@@ -76,6 +78,7 @@ function openReview({ request, document: reviewed, isRefused = false }, reload, 
       ),
       createNotice("info", "Justification", createText("p.content", request.justification)),
       !isRefused && (isPending ? selection.elements : createReleasedContent(request.content)),
+      isBlocked && createBlockWarning(request),
       createField("Note", note),
       createText(
         "div.buttons",
@@ -92,7 +95,19 @@ function openReview({ request, document: reviewed, isRefused = false }, reload, 
   });
 }
 
-function describeFailedDecision({ status, state, detail }) {
+const createBlockWarning = ({ requester_site: site }) =>
+  createNotice(
+    "warning",
+    `Your bank has blocked ${site}.`,
+    createText("p", "It cannot read approved content now, but can as soon as the block ends."),
+  );
+
+function describeDecision({ state, withdrawn, requester_site: site }) {
+  if (state === "approved") return `Approved. The content is released to ${site}.`;
+  return state === "declined" ? (withdrawn ? "The approval is withdrawn." : "Declined.") : "The request has ended.";
+}
+
+function describeFailedDecision({ problem: { status, state }, message: detail }) {
   if (state) {
     const release = state === "approved" ? " Its content is released; review it again to withdraw that." : "";
     return `The request was ${state} after you opened it. This decision changed nothing.${release}`;

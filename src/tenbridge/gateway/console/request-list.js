@@ -12,19 +12,20 @@ import {
   createText,
   setChildren,
 } from "./dom.js";
-import { createMissingList, formatTime } from "./format.js";
+import { createMissingList, formatCount, formatTime } from "./format.js";
 
 const STATE_TONES = { pending: "warning", approved: "good", declined: "bad", ended: "neutral" };
 const END_REASONS = {
   document_deleted: "The document was deleted.",
-  document_private: "The document was made private.",
+  document_private: "The document was made private. A share filter has the same effect.",
   content_changed: "The released content was changed in the document.",
 };
 
 /**
  * `describeParty(request)` names the other side. `getAction(request)` returns null, or a `label` and
- * `open(details, reload)`, which receives the full record from `path/ID`. If that gets 403, the optional
- * `openRefused(request, reload, notice)` is called instead.
+ * `open(details, reload, confirm)`, which receives the full record from `path/ID`. If that gets 403, the optional
+ * `openRefused(request, reload, confirm, notice)` is called instead. `confirm(decided, message)` updates the
+ * request's item without a reload, which would lose the position.
  */
 export function createRequestList({ path, initialState, describeParty, getAction }) {
   const createOption = (value) =>
@@ -34,6 +35,17 @@ export function createRequestList({ path, initialState, describeParty, getAction
     { onchange: reload },
     ["", ...Object.keys(STATE_TONES)].map(createOption),
   );
+  const site = createElement("select", { onchange: reload });
+  const siteField = createField("Bank", site);
+  const order = createElement(
+    "select",
+    { onchange: reload },
+    ["newest", "oldest"].map((value) => createElement("option", { value }, `${value} first`)),
+  );
+  const count = createElement("span.muted.count", { "aria-live": "polite" });
+  // The number of requests in the selected state, by the other bank. Only the inbox has them.
+  let siteCounts = null;
+  siteField.hidden = true;
   const container = createElement("div.stack");
   // Set until a request's dialog opens, so that further clicks open no second one.
   let isOpening = false;
@@ -48,16 +60,31 @@ export function createRequestList({ path, initialState, describeParty, getAction
     loadPage(elements, new Map(), null);
   }
 
+  function showCounts() {
+    if (!siteCounts) return;
+    const selected = site.value;
+    const counts = selected ? { [selected]: 0, ...siteCounts } : siteCounts;
+    const total = Object.values(counts).reduce((sum, each) => sum + each, 0);
+    const createSiteOption = ([value, label]) => createElement("option", { value, selected: value === selected }, label);
+    const options = Object.keys(counts).sort().map((name) => [name, `${name} (${counts[name]})`]);
+    setChildren(site, [["", "all"], ...options].map(createSiteOption));
+    siteField.hidden = false;
+    const listedCount = selected ? counts[selected] : total;
+    const noun = `${state.value} request`.trim();
+    setChildren(count, listedCount > 0 && formatCount(listedCount, noun));
+    if (!listedCount) setChildren(container.firstChild, createText("p.card.empty", `No ${noun}s.`));
+  }
+
   /** `more` is the list item whose button asked for the page at `cursor`. */
   async function loadPage(elements, missingSites, cursor, more = null) {
     const { status, list } = elements;
     const parameters = new URLSearchParams(
-      Object.entries({ state: state.value, cursor }).filter(([, value]) => value),
+      Object.entries({ state: state.value, site: site.value, order: order.value, cursor }).filter(([, value]) => value),
     );
     const progress = more ?? status;
     setChildren(progress, createText("p.muted", "Loading…"));
     const createMoreButton = (nextCursor, item) =>
-      createButton("Show older requests", () => loadPage(elements, missingSites, nextCursor, item));
+      createButton(`Show ${order.value === "oldest" ? "newer" : "older"} requests`, () => loadPage(elements, missingSites, nextCursor, item));
     let page;
     try {
       page = await callApi(`${path}?${parameters}`);
@@ -67,6 +94,7 @@ export function createRequestList({ path, initialState, describeParty, getAction
       progress.scrollIntoView({ block: "nearest" });
       return;
     }
+    if (container.firstChild !== status) return;
     more?.remove();
     for (const missing of page.missing_sites) missingSites.set(missing.site, missing);
     list.append(...page.requests.map(createItem));
@@ -78,6 +106,8 @@ export function createRequestList({ path, initialState, describeParty, getAction
         status,
         !list.childElementCount && createText("p.card.empty", `No ${state.value} requests.`),
       );
+    siteCounts = page.site_counts;
+    showCounts();
     if (page.next_cursor) {
       const item = createElement("li");
       item.append(createMoreButton(page.next_cursor, item));
@@ -88,23 +118,34 @@ export function createRequestList({ path, initialState, describeParty, getAction
   function createItem(request) {
     const action = getAction(request);
     const failure = createElement("div");
+    function confirm(decided, message) {
+      // The list was reloaded while the decision was sent.
+      if (!item.isConnected) return reload();
+      const notice = createElement("div", { role: "status", tabindex: -1 }, createNotice("good", message));
+      const decidedItem = createItem(decided);
+      decidedItem.append(notice);
+      item.replaceWith(decidedItem);
+      notice.focus({ preventScroll: true });
+      if (siteCounts && state.value === request.state) siteCounts[request.requester_site]--;
+      showCounts();
+    }
     async function openRequest() {
       if (isOpening) return;
       isOpening = true;
       try {
         setChildren(failure);
         const details = await callApi(`${path}/${encodeURIComponent(request.request_id)}`);
-        if (container.isConnected) action.open(details, reload);
+        if (container.isConnected) action.open(details, reload, confirm);
       } catch (error) {
         const notice = createError("The request could not be opened", error);
         if (error.problem?.status === 403 && action.openRefused && container.isConnected)
-          action.openRefused(request, reload, notice);
+          action.openRefused(request, reload, confirm, notice);
         else setChildren(failure, notice);
       } finally {
         isOpening = false;
       }
     }
-    return createText(
+    const item = createText(
       "li",
       createText(
         "div.row",
@@ -120,12 +161,20 @@ export function createRequestList({ path, initialState, describeParty, getAction
         createText("p.muted", END_REASONS[request.end_reason] ?? "The document was changed or removed."),
       failure,
     );
+    return item;
   }
 
   reload();
   return createText(
     "div.stack",
-    createText("div.toolbar", createField("State", state), createButton("Refresh", reload)),
+    createText(
+      "div.toolbar",
+      createField("State", state),
+      siteField,
+      createField("Order", order),
+      createButton("Refresh", reload),
+      count,
+    ),
     container,
   );
 }

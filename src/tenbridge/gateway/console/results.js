@@ -1,9 +1,10 @@
 // The outcome of a search. It states its coverage first, so "not searched" never reads as "no match".
 
 import { callApi } from "./api.js";
-import { createButton, createElement, createNotice, createText, formatValue, setChildren } from "./dom.js";
+import { createElement, createNotice, createText, formatValue, setChildren } from "./dom.js";
 import { createMissingList, formatCount } from "./format.js";
 import { createHitList } from "./hits.js";
+import { createHolderButton, createHolderTable, listIdentifiers, searchEachIdentifier } from "./holders.js";
 
 const MAX_HIT_COUNT = 1_000;
 const IDENTIFIER_SCOPE =
@@ -48,7 +49,7 @@ export function createFailure(error) {
 }
 
 export function createResults(response, request, identity, holderOptions) {
-  const { identifiers = [], identifier_hits: identifierHits = [] } = response;
+  const [identifiers, identifierHits] = [listIdentifiers(response), response.identifier_hits ?? []];
   const getKey = ({ site, id, metadata: { case_id: caseId } }) =>
     request.group_by && isCaseId(caseId) ? `${site} ${formatValue(caseId)}` : `${site}/${id}`;
   const shownKeys = new Set(identifierHits.map(getKey));
@@ -80,9 +81,9 @@ const countAlphanumerics = (text) => text.replace(/[^\p{L}\p{N}]/gu, "").length;
 const createSection = (title, ...children) =>
   createElement("section", { "aria-label": title }, createText("h2", title), createText("div.stack", children));
 
-const createHitsOrAbsence = (hits, response, request, identity, holdsIdentifier = false) =>
+const createHitsOrAbsence = (hits, response, request, identity, nameIdentifiers) =>
   hits.length
-    ? createHitList(hits, identity, response.ranking, holdsIdentifier)
+    ? createHitList(hits, identity, response.ranking, nameIdentifiers)
     : createText("p.card.empty", describeAbsence(response, request));
 
 function describeUnsearchedSites(response) {
@@ -90,10 +91,12 @@ function describeUnsearchedSites(response) {
   return missingNames.length ? ` Unknown for ${missingNames.join(", ")}: not searched.` : "";
 }
 
-function describeRestriction({ filter = {}, terms = [] }) {
+function describeRestriction({ filter = {}, terms = [], names = [], exclude_terms: excludedTerms = [] }) {
   const describeKey = (key) =>
     key === "site" ? "the filter on banks" : `the filter on ${key.replace("metadata.", "")}`;
   const restrictions = [...Object.keys(filter).map(describeKey), ...terms.map((term) => `“${term}”`)];
+  if (names.length) restrictions.push(`the name ${names.join(" or ")}`);
+  if (excludedTerms.length) restrictions.push(`none of ${excludedTerms.map((term) => `“${term}”`).join(", ")}`);
   return restrictions.length ? ` Only documents that match ${restrictions.join(" and ")} were searched.` : "";
 }
 
@@ -118,8 +121,21 @@ async function searchWithinSizeLimit(body) {
 function createIdentifierSection(response, request, identity, { selectedHolder, onVersionChange }) {
   const holders = response.identifier_sites ?? [];
   const container = createElement("div");
+  const identifiers = listIdentifiers(response);
+  const results = identifiers.length > 1 && searchEachIdentifier(identifiers, request, response.model_version);
 
-  function createListing(listedResponse, listedRequest) {
+  function nameIdentifiers(hit) {
+    const name = createText("span.name", results ? "one of these identifiers" : identifiers[0]);
+    const isSameHit = ({ site, id }) => site === hit.site && id === hit.id;
+    if (results)
+      results.then((values) => {
+        const held = identifiers.filter((_, index) => values[index].response?.identifier_hits?.some(isSameHit));
+        if (held.length) setChildren(name, held.join(" and "));
+      });
+    return name;
+  }
+
+  function createListing(listedResponse, listedRequest, identifier) {
     const { identifier_hits: hits, identifier_sites: sites = [] } = listedResponse;
     const documentCount = sites.reduce((sum, site) => sum + site.document_count, 0);
     const banks = sites.length === 1 ? sites[0].site : formatCount(sites.length, "bank");
@@ -127,21 +143,22 @@ function createIdentifierSection(response, request, identity, { selectedHolder, 
     const grouping = request.group_by ? " Only the best hit of each case is listed." : "";
     return [
       hits.length > 0 && createText("p.muted", `Showing ${counts} at ${banks}.${grouping}`),
-      createHitsOrAbsence(hits, listedResponse, listedRequest, identity, true),
+      createHitsOrAbsence(hits, listedResponse, listedRequest, identity, identifier ? () => identifier : nameIdentifiers),
       createText("p.muted", `${IDENTIFIER_SCOPE}${describeRestriction(request)}`),
     ];
   }
 
-  async function showHolder(site) {
+  /** Without `identifier`, the documents with any of the query's are listed. */
+  async function showHolder(site, identifier) {
     // A response that arrives after another click fills an element that is no longer on the page.
     const listing = createText("div.stack", createText("p.muted", "Searching…"));
     setChildren(container, listing);
-    const body = { ...request, filter: { ...request.filter, site }, k: MAX_HIT_COUNT };
+    const body = { ...request, query: identifier ?? request.query, filter: { ...request.filter, site }, k: MAX_HIT_COUNT };
     try {
       const holderResponse = await searchWithinSizeLimit({ ...body, min_version: response.model_version });
       if (holderResponse.model_version === response.model_version) {
         const banner = holderResponse.notices?.length > 0 && createCoverage(holderResponse, body);
-        setChildren(listing, banner, createListing(holderResponse, body));
+        setChildren(listing, banner, createListing(holderResponse, body, identifier));
       } else if (listing.isConnected) {
         // Scores of two model versions are not comparable, so the whole page changes to the new one.
         onVersionChange(holderResponse.model_version, site);
@@ -151,15 +168,13 @@ function createIdentifierSection(response, request, identity, { selectedHolder, 
     }
   }
 
-  const createHolderButton = ({ site, document_count: documentCount }) =>
-    createButton(`${site}: ${formatCount(documentCount, "document")}`, () => showHolder(site));
+  const buttons = holders.map((holder) => createHolderButton(holder, () => showHolder(holder.site)));
   setChildren(container, createText("div.stack", createListing(response, request)));
   if (selectedHolder) showHolder(selectedHolder);
   return createSection(
     "Documents with this identifier",
-    createText("p.name", response.identifiers?.join(" or ")),
-    holders.length > 0 &&
-      createElement("div.toolbar", { role: "group", "aria-label": "Holders" }, holders.map(createHolderButton)),
+    results ? createHolderTable(identifiers, results, showHolder) : createText("p.name", identifiers[0]),
+    !results && buttons.length > 0 && createElement("div.toolbar", { role: "group", "aria-label": "Holders" }, buttons),
     container,
   );
 }

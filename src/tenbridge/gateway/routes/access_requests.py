@@ -3,7 +3,9 @@
 import asyncio
 import reprlib
 import time
+from collections import Counter
 from collections.abc import Iterable
+from contextlib import suppress
 from functools import partial
 from typing import Any
 
@@ -37,11 +39,12 @@ from tenbridge.protocol.access_requests import (
     Submission,
     create_unknown_request_error,
     parse_request_id,
-    select_newest,
+    select_page,
 )
 from tenbridge.protocol.api import MissingSite
 from tenbridge.protocol.document_limits import check_id, check_size
 from tenbridge.protocol.method import Empty
+from tenbridge.protocol.policy import READ_POLICY
 from tenbridge.transport.network import Network
 from tenbridge.web.authorization import confirm_authorization
 from tenbridge.web.json import create_json_response, decode_json, decode_query
@@ -63,6 +66,11 @@ class AccessRequestRoutes:
     @property
     def _foreign_names(self) -> list[str]:
         return self._network.list_foreign_sites()
+
+    def _require_member(self, site: str) -> str:
+        if site not in self._foreign_names:
+            raise InvalidRequestError(f"site={reprlib.repr(site)} is not another member of the consortium")
+        return site
 
     def list_routes(self) -> list[Route]:
         analyst_route = partial(Route, roles=("analyst",), response_type=AccessRequest)
@@ -113,10 +121,7 @@ class AccessRequestRoutes:
         check_id(body.id)
         if not body.justification.strip():
             raise InvalidRequestError(f"justification={reprlib.repr(body.justification)} must not be blank")
-        if body.site not in self._foreign_names:
-            raise InvalidRequestError(
-                f"site={reprlib.repr(body.site)} is not another member of the consortium"
-            )
+        self._require_member(body.site)
         submission = Submission(
             get_token(request).name, get_request_id(request), write.digest, body.id, body.justification
         )
@@ -175,14 +180,15 @@ class AccessRequestRoutes:
                 missing_sites.append(MissingSite(name, "refused" if is_refused else "unreachable"))
                 return []
 
-        site_lists = await asyncio.gather(*map(list_at_site, self._foreign_names))
+        names = self._foreign_names if query.page.site is None else [self._require_member(query.page.site)]
+        site_lists = await asyncio.gather(*map(list_at_site, names))
         return _create_page_response(
             site_lists, query.page, sorted(missing_sites, key=lambda each: each.site)
         )
 
     async def _list_inbox(self, request: web.Request) -> web.Response:
         page = decode_query(request, PageQuery)
-        shard_lists = await asyncio.gather(
+        shard_pages = await asyncio.gather(
             *(
                 self._site.call_any(
                     methods.LIST_ACCESS_REQUESTS, ShardPageQuery(shard, None, page), CALL_TIMEOUT_S, shard
@@ -190,12 +196,23 @@ class AccessRequestRoutes:
                 for shard in range(self._site.entry.shard_count)
             )
         )
-        return _create_page_response(shard_lists, page, [])
+        site_counts = sum((Counter(each.site_counts) for each in shard_pages), Counter[str]())
+        # A former member may still have requests.
+        if page.site is not None and page.site not in site_counts:
+            self._require_member(page.site)
+        return _create_page_response([each.requests for each in shard_pages], page, [], dict(site_counts))
 
     async def _review_request(self, request: web.Request) -> web.Response:
         request_id, shard = self._locate_inbox_request(request)
+        policy = None
+        # The document's shard suffices for a review. It is read last, so that a delete cannot intervene.
+        with suppress(TenbridgeError):
+            policy = await self._site.call_any(READ_POLICY, Empty(), LIST_TIMEOUT_S, 0)
         reply = await self._site.call_any(methods.REVIEW_ACCESS_REQUEST, request_id, CALL_TIMEOUT_S, shard)
         review = msgspec.json.decode(reply, type=AccessReview)
+        if policy is not None:
+            is_blocked = not policy.is_serving(review.request.requester_site)
+            review = msgspec.structs.replace(review, is_requester_blocked=is_blocked)
         self._record_event("access_reviewed", request, review.request, site=review.request.requester_site)
         return create_json_response(review)
 
@@ -273,8 +290,13 @@ class AccessRequestRoutes:
 
 
 def _create_page_response(
-    lists: Iterable[list[AccessRequest]], page: PageQuery, missing_sites: list[MissingSite]
+    lists: Iterable[list[AccessRequest]],
+    page: PageQuery,
+    missing_sites: list[MissingSite],
+    site_counts: dict[str, int] | None = None,
 ) -> web.Response:
-    newest = select_newest((each for requests in lists for each in requests), page.limit + 1)
-    next_cursor = newest[page.limit - 1].cursor if len(newest) > page.limit else None
-    return create_json_response(AccessRequestPage(newest[: page.limit], next_cursor, missing_sites))
+    selected = select_page((each for requests in lists for each in requests), page)
+    next_cursor = selected[page.limit - 1].cursor if len(selected) > page.limit else None
+    return create_json_response(
+        AccessRequestPage(selected[: page.limit], next_cursor, missing_sites, site_counts)
+    )

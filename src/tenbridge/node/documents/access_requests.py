@@ -20,12 +20,13 @@ from tenbridge.protocol.access_requests import (
     OwnPageQuery,
     OwnRequestQuery,
     RequesterQuery,
+    ShardPage,
     ShardPageQuery,
     Submission,
     create_unknown_request_error,
     format_request_id,
     parse_request_id,
-    select_newest,
+    select_page,
 )
 from tenbridge.protocol.api import DocumentResponse
 from tenbridge.protocol.documents import compute_shard
@@ -154,7 +155,7 @@ class ForeignAccessService:
         )
         # A read may have waited for a shard whose recovery closed the site.
         await self._require_service(caller)
-        return select_newest((each for requests in shard_lists for each in requests), query.page.limit + 1)
+        return select_page((each for shard_page in shard_lists for each in shard_page.requests), query.page)
 
     async def _list_requesters(self, caller: Identity, request: Empty) -> set[str]:
         await self._require_service(caller)
@@ -247,13 +248,15 @@ class ShardAccessService:
         )
         return msgspec.json.encode(AccessReview(request, response))
 
-    async def _list_requests(self, caller: Identity, query: ShardPageQuery) -> list[AccessRequest]:
+    async def _list_requests(self, caller: Identity, query: ShardPageQuery) -> ShardPage:
         replica = self._shards.get_replica(query.shard)
         await replica.log.confirm_read()
         replica.require_verified_history()
         if query.requester is not None:
             _require_rollout_record(replica)
-        return replica.state.access_requests.list_requests(query.requester, query.page)
+        store = replica.state.access_requests
+        site_counts = store.count_requests(query.page.state) if query.requester is None else {}
+        return ShardPage(store.list_requests(query.requester, query.page), site_counts)
 
     async def _list_requesters(self, caller: Identity, query: RequesterQuery) -> set[str]:
         replica = self._shards.get_replica(query.shard)

@@ -1,0 +1,38 @@
+// Words the gateway's errors for a person. Their details name the API's parameters and the servers' parts.
+
+// A parameter, a filter's field, or a server's address.
+const TECHNICAL_TERM = /\b[a-z_.]+=|^filter\.| at \S+:\d+\b/;
+const PHRASES = [
+  [/^filter\.site=(.*) is not a member site/, "No bank is named $1"],
+  [/^filter\.(.+?)=\{.*\} is an empty range.*/s, 'The filter on $1 is an empty range: its "at least" or "above" value must be the lower one.'],
+  [/^filter\.(.+?)\.(?:gte?|lte?)=(.+?): a field's bounds/s, "The filter on $1 cannot compare with $2: its values"],
+  [/^revision=\d+ is not the document's current revision.*/s, "It was edited after you opened it."],
+  [/ of the document's revision=\d+/, " of the document"],
+  [/^site='(.+?)' does not serve site=.*/s, "$1 is closed to your bank."],
+  [/^id=.* names no document that this site shares/s, "That bank no longer shares this document."],
+  [/^request_id=.* names no access request.*/s, "This request no longer exists."],
+];
+const OUTAGE = "A server of the bank in question did not answer. Try again in a moment.";
+const TEMPORARY_PROBLEMS = {
+  unavailable: OUTAGE,
+  unreachable: OUTAGE,
+  not_leader: OUTAGE,
+  outcome_unknown: OUTAGE,
+  timeout: "The bank in question did not answer in time. Try again in a moment.",
+  overloaded: "The bank in question is overloaded. Try again in a moment.",
+  incompatible: "The bank in question runs an incompatible release.",
+  recovery_pending: "The bank in question is being restored.",
+  version_not_ready: "The banks are switching to a new model version. Try again in a moment.",
+  version_unconfirmed: "Too few banks have confirmed the model version. Try again in a moment.",
+};
+
+export function describeProblem({ code, detail }) {
+  if (!TECHNICAL_TERM.test(detail)) return detail;
+  if (Object.hasOwn(TEMPORARY_PROBLEMS, code)) return TEMPORARY_PROBLEMS[code];
+  const phrase = PHRASES.find(([pattern]) => pattern.test(detail));
+  if (phrase) return detail.replace(...phrase);
+  return detail
+    .replace(/^filter\./, "The filter on ")
+    .replace(/\bsite=/g, "bank ")
+    .replace(/\b([a-z_]+)=/g, (_, name) => `${name.replaceAll("_", " ")} `);
+}
