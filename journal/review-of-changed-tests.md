@@ -65,3 +65,7 @@ Every removed or changed line of `git diff 2d181a6 9461c1c3 -- tests` was read, 
 only 30 s after it, and the run's one episode had ended after 29.7 s. So the test depended on a slow recovery. The workload now continues until 40 s have passed.
 A first version waited inside the stage of the faults. Its reviewer found that weaker: it delayed the recovery's timeout, and counted fault-free seconds toward the minimum success rates.
 As that review proposed, the wait now counts against the recovery's timeout.
+
+A second review, of eb1f7d0e, found the runs of 40 s or more unchanged, and the recovery's timeout and the minimum success rates as strict as before. One thing was **weaker** in shorter runs:
+the whole workload ran for up to 10 s without faults, and those searches entered the samples of `confirmations` (5% may fail) and of recall. **Restored:** the workload stops with the faults again, and only the probes
+continue, at ten per second. They have no site filter, so they do not count for `confirmations`. At most 100 enter the recall's sample.

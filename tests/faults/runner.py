@@ -24,6 +24,7 @@ from tests.faults.registers import SEARCHABLE_WITHIN_S
 STAGE_TIMEOUT_S = 180
 # The workload probes a put only after `SEARCHABLE_WITHIN_S`, and the faults can end sooner.
 MIN_WORKLOAD_S = SEARCHABLE_WITHIN_S + 10
+PROBE_INTERVAL_S = 0.1
 
 
 async def record_run(cluster, injector: FaultInjector, recorder, seed, duration_s, workload_size):
@@ -59,9 +60,12 @@ async def record_run(cluster, injector: FaultInjector, recorder, seed, duration_
             clients = [tasks.create_task(repeat_step(stopping, generator, *step)) for step in steps]
             async with record_stage(recorder, "faults", timeout_s=None):
                 await injector.inject_faults(client, models, duration_s)
+            stopping.set()
             async with record_stage(recorder, "recovery", STAGE_TIMEOUT_S):
-                await asyncio.sleep(start_time + MIN_WORKLOAD_S - time.monotonic())
-                stopping.set()
+                # Other fault-free requests would dilute the shares of failures that the checkers limit.
+                while time.monotonic() < start_time + MIN_WORKLOAD_S:
+                    await documents.probe_acknowledged_text()
+                    await asyncio.sleep(PROBE_INTERVAL_S)
                 # A blocked member's access client ends only after the block, which a pending change can set.
                 while (await asyncio.wait(clients, timeout=1))[1]:
                     await policies.unblock_members()
