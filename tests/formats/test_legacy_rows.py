@@ -55,25 +55,26 @@ def test_write_covers_the_marked_chunks(start_cluster, stored_directory, is_rest
 
 
 def test_retry_with_a_new_key_finds_the_chunks_that_a_failed_write_left(start_cluster, stored_directory):
+    """The row is in shard 0, because an update of a restored row needs that shard."""
     cluster = restore_backup(start_cluster, stored_directory, nodes_per_site=2)
     loader, analyst, gateway = cluster.create_client(role="loader"), cluster.create_client(), Gateway(cluster)
-    shard, old_ids = compute_shard("shared-row", 2), find_hit_ids(analyst, "sharedword")
-    assert {compute_shard(each, 2) for each in old_ids} == {0, 1}
+    shard, old_ids = compute_shard("case-row", 2), find_hit_ids(analyst, "caseword")
+    assert {compute_shard(each, 2) for each in old_ids} == {0, 1} and shard == 0
     new_id = next(each for each in map(str, range(100)) if compute_shard(each, 2) == shard)
     body = {"text": "replaced", "private": True}
 
     cluster.kill(f"site-00-node-{1 - shard}")
     assert gateway.send("PUT", f"/v1/documents/{new_id}", "loader", body).status_code == 200
-    assert gateway.send("PUT", "/v1/documents/shared-row", "loader", body).status_code == 503
+    assert gateway.send("PUT", "/v1/documents/case-row", "loader", body).status_code == 503
     cluster.restart(*cluster.list_names("node"), *cluster.list_names("gateway"))
     cluster.wait_until_healthy()
-    assert loader.get_document("shared-row").text == "replaced" and loader.find_chunk_ids(["shared-row"])
-    loader.put_document("shared-row", **body)
-    assert loader.find_chunk_ids(["shared-row"]) == []
+    assert loader.get_document("case-row").text == "replaced" and loader.find_chunk_ids(["case-row"])
+    loader.put_document("case-row", **body)
+    assert loader.find_chunk_ids(["case-row"]) == []
 
     # The record is now whole, so it needs no other shard.
     cluster.kill(f"site-00-node-{1 - shard}")
-    assert gateway.send("DELETE", "/v1/documents/shared-row", "loader").status_code == 200
+    assert gateway.send("DELETE", "/v1/documents/case-row", "loader").status_code == 200
 
 
 def store_unmarked_documents(cluster, backup_path, documents):
