@@ -63,6 +63,17 @@ def ignore_node_latency() -> None:
     routing.Target.record_service_time = lambda target, sample_s: None
 
 
+def prefer_first_node() -> None:
+    """All requests go to a route's first node unless it is slow, so they share wake-ups and audit blocks."""
+    create_route = routing.Route.__init__
+
+    def create_fixed_route(route, *arguments) -> None:
+        create_route(route, *arguments)
+        del route._orders[1:]
+
+    routing.Route.__init__ = create_fixed_route
+
+
 def set_loop_scan_limit(max_scan_s: float = -1.0) -> None:
     """By default every scan runs in a thread. journal/node-search-path.md has this and the next variants."""
     costs.MAX_LOOP_SCAN_S = max_scan_s

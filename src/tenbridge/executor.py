@@ -29,6 +29,8 @@ COST_MARGIN = 4
 MAX_TURN_S = 0.25
 # Estimates refuse a job only once jobs have been waiting without a break for this share of its allowed wait.
 BACKLOG_FRACTION = 0.25
+# A job of unknown cost that joins its user's others first runs for this long, so a cheap one overtakes them.
+PROBE_TURN_S = 2 * TIME_SLICE_S
 MAX_REMEMBERED_USERS = 1_024
 _SMOOTHING = 0.2
 
@@ -116,7 +118,7 @@ class Job(Generic[ResultT]):
 class _Flow:
     """The jobs of one user. `queue` is a heap of those without a turn: (turn count, sequence number, job).
 
-    `virtual_time` advances with the flow's service. `job_s` is its recent time per job.
+    Turn 0 is a probe. `virtual_time` advances with the flow's service. `job_s` is its recent time per job.
     """
 
     site: "_Site"
@@ -197,11 +199,12 @@ class ScanExecutor:
                 return
             if not self._queued_flows:
                 self._backlog_start_time = job.submit_time
+            first_turn = 0 if flow.job_count and not job.expected_s else 1
             if not flow.job_count:
                 flow.site.flow_count += 1
             flow.job_count += 1
             self._job_count += 1
-            self._queue_job(flow, (0, next(self._sequence_numbers), job))
+            self._queue_job(flow, (first_turn, next(self._sequence_numbers), job))
             idle_lock = self._idle_locks.pop() if self._idle_locks else None
         if idle_lock is not None:
             idle_lock.release()
@@ -223,10 +226,10 @@ class ScanExecutor:
             if not self._flows[key].job_count:
                 del self._flows[key]
 
-    def _compute_max_delay(self, flow: _Flow, job: Job[Any]) -> float:
+    def _compute_max_delay(self, flow: _Flow, job: Job[Any], has_started: bool = False) -> float:
         """Return the wait beyond which `job` is refused. A started job continues while it can finish."""
         expected_s, timeout_s = job.expected_s or flow.job_s, job.deadline - job.submit_time
-        if job.service_s:
+        if has_started:
             return max(job.max_wait_s, timeout_s - max(expected_s, job.service_s))
         return max(job.max_wait_s, timeout_s - COST_MARGIN * expected_s if self._allows_late_start else 0.0)
 
@@ -272,7 +275,8 @@ class ScanExecutor:
         job, is_complete = turn.job, False
         result: object = None
         try:
-            job.run_time_slice(self._compute_max_delay(turn.flow, job))
+            has_started = turn.count > 1 or job.service_s > turn.earlier_service_s
+            job.run_time_slice(self._compute_max_delay(turn.flow, job, has_started))
             if job.callback is not None:
                 self._suspend_job(turn)
                 return True
@@ -312,7 +316,7 @@ class ScanExecutor:
     def _suspend_job(self, turn: _Turn) -> None:
         with self._lock:
             used_s = self._advance_virtual_time(turn)
-            if used_s < min(COST_MARGIN * turn.expected_s, MAX_TURN_S):
+            if used_s < (min(COST_MARGIN * turn.expected_s, MAX_TURN_S) if turn.count else PROBE_TURN_S):
                 finish_time = turn.virtual_start_time + turn.weight * turn.expected_s
                 heapq.heappush(self._turns, (finish_time, turn.sequence_number, turn))
             else:
@@ -342,7 +346,9 @@ class ScanExecutor:
         flow, service_s = turn.flow, turn.job.service_s
         flow.virtual_time += turn.weight * (service_s - turn.earlier_service_s - turn.expected_s)
         sample_s = turn.job.expected_s or service_s
-        if is_complete or sample_s > flow.job_s:
+        # A job that has overtaken costlier ones does not predict them.
+        has_overtaken = not turn.count and bool(flow.queue) and flow.queue[0][0] > 0
+        if (is_complete and not has_overtaken) or sample_s > flow.job_s:
             flow.job_s = _update_mean(flow.job_s, sample_s)
         if is_complete or sample_s > self._typical_job_s:
             self._typical_job_s = _update_mean(self._typical_job_s, sample_s)

@@ -90,6 +90,7 @@ def test_only_a_scan_without_progress_is_hedged(
 
         searcher.start_search = start_search
         monkeypatch.setattr(router, "read_clock", lambda: now)
+        monkeypatch.setattr("tenbridge.executor.read_clock", lambda: now)
         monkeypatch.setattr(Job, "measure_cpu_time", lambda _: core_share * (now - start_time))
         shard_routes = [((1,), Route(remote_targets, policy)), ((0,), routes.routes[0][1])]
         request = ShardRequest(

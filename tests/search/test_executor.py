@@ -45,6 +45,29 @@ def test_short_job_overtakes_long_ones_of_the_same_site():
     asyncio.run(submit_jobs())
 
 
+def test_cheap_job_waits_only_for_the_probes_of_its_users_long_ones(monkeypatch):
+    """Time is simulated, and a long job takes a second."""
+    clock = [0.0]
+    monkeypatch.setattr(executor, "read_clock", lambda: clock[0])
+
+    def run_steps(step_count):
+        for _ in range(step_count):
+            clock[0] += 0.001
+            yield
+        return clock[0]
+
+    async def submit_jobs():
+        scan_executor, futures = ScanExecutor(0), []
+        for step_counts in ([1_000], [1_000] * 20 + [1]):
+            start_time = clock[0]
+            futures = [submit_steps(scan_executor, run_steps(each), timeout_s=1e9)[1] for each in step_counts]
+            while scan_executor._run_next_job(threading.Lock()) or scan_executor._idle_locks.clear():
+                pass
+        assert await futures[-1] - start_time < executor.MAX_TURN_S + 30 * executor.PROBE_TURN_S
+
+    asyncio.run(submit_jobs())
+
+
 def test_each_site_has_its_own_queue_limit(monkeypatch):
     monkeypatch.setattr(executor, "MAX_QUEUED_JOBS_PER_SITE", 3)
 

@@ -223,7 +223,7 @@ class _OpenFile:
     """The file that receives new blocks, and its list of digests."""
 
     def __init__(self, path: Path) -> None:
-        self.path = path
+        self.path, self.name = path, str(path)
         self._first_sequence = int(path.stem)
         self._descriptor, self._digests_descriptor = self._open_path(path), None
         self.inode = os.fstat(self._descriptor).st_ino
@@ -279,7 +279,7 @@ class ChainWriter:
     def _select_file(self, write_time: float) -> _OpenFile:
         """The open file is checked before each block, because it may have been removed, cut or replaced."""
         try:
-            status = None if self._file is None else self._file.path.stat()
+            status = None if self._file is None else os.stat(self._file.name)
         except (FileNotFoundError, NotADirectoryError):
             status = None
         if self._file is None or status is None:

@@ -76,7 +76,7 @@ class AuditRecorder(ABC):
 
     @property
     def is_writable(self) -> bool:
-        return self.write_failure is None and self.pending_bytes < MAX_PENDING_BYTES
+        return self.write_failure is None and len(self._pending) < MAX_PENDING_BYTES
 
     def admit_request(self, is_deferrable: bool = False) -> None:
         """Raise UnavailableError, and count the refusal, unless the request's records can be written.

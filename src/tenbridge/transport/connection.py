@@ -78,28 +78,20 @@ class Connection(asyncio.Protocol):
         self.is_congested = False
 
     def data_received(self, data: bytes) -> None:
-        self._tls.store_bytes(data)
+        tls = self._tls
+        tls.store_bytes(data)
         with self._flusher:
-            self._handle_plaintext(self._decrypt_bytes(len(data)))
-
-    def _decrypt_bytes(self, byte_count: int) -> bytes:
-        """Return the plaintext of all complete records, of which `byte_count` bytes were just stored."""
-        if not self.is_open and not self._continue_handshake():
-            return b""
-        plaintext = self._tls.decrypt_bytes(byte_count)
-        if self._tls.error is not None:
-            self._close_with_error(self._tls.error)
-        elif self._tls.is_ended:
-            self.close()
-        return plaintext
-
-    def _handle_plaintext(self, plaintext: bytes) -> None:
-        try:
-            self._parser.feed_bytes(plaintext)
-        except (TenbridgeError, msgspec.DecodeError) as error:
-            self._close_with_error(error)
-        if self.unhandled_frames:
-            self.finish_reading()
+            if not self.is_open and not self._continue_handshake():
+                return
+            plaintext = tls.decrypt_bytes(len(data))
+            if tls.is_ended:
+                self.close() if tls.error is None else self._close_with_error(tls.error)
+            try:
+                self._parser.feed_bytes(plaintext)
+            except (TenbridgeError, msgspec.DecodeError) as error:
+                self._close_with_error(error)
+            if self.unhandled_frames:
+                self.finish_reading()
 
     def send_frame(self, header: bytes, body: bytes) -> None:
         if not self._queue:

@@ -20,12 +20,11 @@ class Flusher:
     def __enter__(self) -> None:
         self._is_flush_due = True
 
-    def __exit__(self, *_: object) -> None:
-        self.run_writers()
-
-    def run_writers(self) -> None:
+    def run_writers(self, *_: object) -> None:
         self._is_flush_due = False
         if writers := self._writers:
             self._writers = []
             for write_queue in writers:
                 write_queue()
+
+    __exit__ = run_writers

@@ -212,7 +212,10 @@ class ServerConnection(Connection):
             call.fail(InvalidRequestError(f"malformed request: {error}"))
             return
         call.method_name = method.name
-        call.run_handler(handler, call, request)
+        try:
+            handler(call, request)
+        except Exception as error:
+            call.fail(translate_error(method.name, error))
 
     def _authorize_method(self, method_code: int) -> tuple[Method[Any, Any], CallHandler]:
         entry = self._permitted[method_code] = self._dispatcher.authorize_method(self.caller, method_code)

@@ -17,29 +17,30 @@ class ScanCosts:
 
     def __init__(self) -> None:
         self._seconds: dict[int, float] = {}
+        # The router and the searcher ask about the same batch in turn.
+        self._batch: QueryBatch | None = None
+        self._keys: list[int] = []
+        self._expected_s = 0.0
 
     def estimate_seconds(self, batch: QueryBatch) -> float:
         """A query of a new kind counts as free."""
-        seconds, total_s = self._seconds, 0.0
-        for key in _classify_queries(batch):
-            total_s += seconds.get(key, 0.0)
-        return total_s
+        if batch is not self._batch:
+            seconds, keys, terms, total_s = self._seconds, [], batch.scored_terms, 0.0
+            for index, limit in enumerate(batch.limits):
+                keys.append(key := limit.bit_length() << 8 | (len(terms[index]).bit_length() if terms else 0))
+                total_s += seconds.get(key, 0.0)
+            self._batch, self._keys, self._expected_s = batch, keys, total_s
+        return self._expected_s
 
     def record_scan(self, batch: QueryBatch, duration_s: float) -> None:
         """The batch's queries share the error in proportion to their estimates."""
-        seconds, keys, expected_s = self._seconds, _classify_queries(batch), 0.0
+        self.estimate_seconds(batch)
+        seconds, keys, expected_s, self._batch = self._seconds, self._keys, 0.0, None
         for key in keys:
             expected_s += seconds.setdefault(key, duration_s / len(keys) or 1e-6)
         factor = 1 + _SMOOTHING * (min(duration_s / expected_s, _MAX_SAMPLE_RATIO) - 1)
         for key in set(keys):
             seconds[key] *= factor
-
-
-def _classify_queries(batch: QueryBatch) -> list[int]:
-    keys, terms = [], batch.scored_terms
-    for index, limit in enumerate(batch.limits):
-        keys.append(limit.bit_length() << 8 | (len(terms[index]).bit_length() if terms else 0))
-    return keys
 
 
 class LoopBudget:

@@ -273,7 +273,8 @@ class SiteSearch(FanoutDriver[Shards, ShardReply]):
             request = replace(request, wait_for_lease=kind is AttemptKind.RETRY)
         if attempt.target is routes.local_target:
             cancel = self._send_local_attempt(request, partial(self.handle_result, attempt))
-            if self._local_attempt is not None and self._local_attempt.is_submitted:
+            own_scan = self._local_attempt
+            if own_scan is not None and (own_scan.is_submitted or own_scan.reply is not None):
                 attempt.subrequest.due_time = attempt.send_time + super().compute_hedge_delay(
                     attempt.subrequest
                 )
@@ -291,9 +292,10 @@ class SiteSearch(FanoutDriver[Shards, ShardReply]):
             cancel = self._routes.searcher.start_search(request, self.deadline, attempt)
         else:
             (attempt, cancel), self._started_scan = self._started_scan, None
+        self._local_attempt = attempt
         if attempt.reply is not None:
             return asyncio.get_running_loop().call_soon(report, attempt.reply).cancel
-        attempt.report, self._local_attempt = report, attempt
+        attempt.report = report
         return cancel
 
     def compute_hedge_delay(self, subrequest: Subrequest[Shards]) -> float:
