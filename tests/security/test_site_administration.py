@@ -250,6 +250,7 @@ def test_audit_records_of_both_ends_join_by_request_id(cluster, admin):
             "gateway": gateway,
             "admitted": True,
             "purpose": "case 7\n",
+            "hit_ids": ["case-site-01"],
         }
         assert "invoice" not in repr([asked, served])
         pseudonyms.add(served.user)
