@@ -1,6 +1,6 @@
 """Feature levels, which gate every change of a message, log command or stored record (docs/upgrades.md)."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator
 from copy import copy
 from functools import cache
 from typing import Any, Generic, NamedTuple, TypeVar
@@ -17,6 +17,8 @@ FIRST_LEVEL = 1
 # The highest level that this release implements. It also works at the level below.
 SUPPORTED_LEVEL = 1
 
+_CONTAINER_TYPES = (list, tuple, set, frozenset, dict)
+
 _encode = msgspec.msgpack.Encoder().encode
 _decode_extension = msgspec.msgpack.Decoder(Ext).decode
 
@@ -24,6 +26,12 @@ _decode_extension = msgspec.msgpack.Decoder(Ext).decode
 class Gate(NamedTuple):
     level: int = FIRST_LEVEL
     is_ignorable: bool = False
+
+
+class _GatedField(NamedTuple):
+    position: int
+    level: int
+    default: object
 
 
 def gate_field(level: int, *, is_ignorable: bool = False) -> Meta:
@@ -62,8 +70,8 @@ def find_structs(root: inspect.Type) -> Iterator[inspect.StructType | inspect.Na
 
 
 @cache
-def _list_gated_fields(struct_type: type[Struct]) -> list[tuple[str, int, object]]:
-    """Return the name, level and default of each field that is gated, or can contain something gated."""
+def _describe_gates(value_type: type) -> tuple[int, list[_GatedField]]:
+    """Return the type's level, and its fields that are gated or can contain something gated, last first."""
 
     def is_gated(field: inspect.Field) -> bool:
         return get_field_gate(field).level > FIRST_LEVEL
@@ -74,51 +82,50 @@ def _list_gated_fields(struct_type: type[Struct]) -> list[tuple[str, int, object
             for each in find_structs(field.type)
         )
 
-    return [
-        (field.name, gate.level, field.default)
-        for field in next(find_structs(inspect.type_info(struct_type))).fields
+    fields = (
+        next(find_structs(inspect.type_info(value_type))).fields if issubclass(value_type, Struct) else ()
+    )
+    return get_struct_level(value_type), [
+        _GatedField(index, gate.level, field.default)
+        for index, field in reversed(list(enumerate(fields)))
         if not (gate := get_field_gate(field)).is_ignorable and (is_gated(field) or can_contain_gate(field))
     ]
 
 
+def _omit_unused_fields(value: Any) -> tuple[object, int]:
+    """Return `value` without the trailing gated fields that have their defaults, and the level that it needs.
+
+    msgspec encodes all fields of an array, despite `omit_defaults`, and older readers refuse them.
+    """
+    if isinstance(value, _CONTAINER_TYPES):
+        results = list(map(_omit_unused_fields, value.values() if isinstance(value, dict) else value))
+        items, level = [item for item, _ in results], max([FIRST_LEVEL, *(each for _, each in results)])
+        return dict(zip(value, items, strict=True)) if isinstance(value, dict) else items, level
+    level, fields = _describe_gates(value.__class__)
+    if not fields:
+        return value, level
+    items, config = list(msgspec.structs.astuple(value)), value.__struct_config__
+    for index, field_level, default in fields:
+        if field_level == FIRST_LEVEL or items[index] != default:
+            items[index], item_level = _omit_unused_fields(items[index])
+            level = max(level, field_level, item_level)
+        elif index == len(items) - 1:
+            items.pop()
+    if config.array_like:
+        return items if config.tag is None else [config.tag, *items], level
+    result = copy(value)
+    for name, item in zip(value.__struct_fields__, items, strict=False):
+        msgspec.structs.force_setattr(result, name, item)
+    return result, level
+
+
 def compute_required_level(value: object) -> int:
     """Return the lowest level at which all of `value` is understood. Nested encoded bytes are not read."""
-    if isinstance(value, Struct):
-        level = get_struct_level(type(value))
-        for name, field_level, default in _list_gated_fields(type(value)):
-            if (item := getattr(value, name)) != default:
-                level = max(level, field_level, compute_required_level(item))
-        return level
-    if isinstance(value, list | tuple | set | frozenset | dict):
-        items = value.values() if isinstance(value, Mapping) else value
-        return max(map(compute_required_level, items), default=FIRST_LEVEL)
-    return FIRST_LEVEL
-
-
-def _omit_unused_fields(value: Any) -> object:
-    """msgspec encodes all fields of an array, despite `omit_defaults`, and older readers refuse them."""
-    if isinstance(value, list | tuple):
-        return list(map(_omit_unused_fields, value))
-    if isinstance(value, dict):
-        return {key: _omit_unused_fields(item) for key, item in value.items()}
-    if not isinstance(value, Struct) or not (fields := _list_gated_fields(type(value))):
-        return value
-    items, config = msgspec.structs.asdict(value), value.__struct_config__
-    for name, level, default in reversed(fields):
-        if level > FIRST_LEVEL and items[name] == default and name == next(reversed(items)):
-            del items[name]
-        else:
-            items[name] = _omit_unused_fields(items[name])
-    if config.array_like:
-        return [*items.values()] if config.tag is None else [config.tag, *items.values()]
-    result = copy(value)
-    for name, item in items.items():
-        msgspec.structs.force_setattr(result, name, item)
-    return result
+    return _omit_unused_fields(value)[1]
 
 
 def encode_gated_record(record: object) -> bytes:
-    return _encode(_omit_unused_fields(record))
+    return _encode(_omit_unused_fields(record)[0])
 
 
 def encode_gated_message(message: object) -> bytes:
@@ -127,8 +134,8 @@ def encode_gated_message(message: object) -> bytes:
     Without it, msgspec would drop unknown fields. The body carries the level, because a queued or forwarded
     body can reach another release than that of the connection on which it was sent.
     """
-    level, body = compute_required_level(message), encode_gated_record(message)
-    return body if level == FIRST_LEVEL else _encode(Ext(level, body))
+    content, level = _omit_unused_fields(message)
+    return _encode(content if level == FIRST_LEVEL else Ext(level, _encode(content)))
 
 
 # Encodes every request and reply between processes.
