@@ -92,6 +92,10 @@ class LocalCluster:
             self._run_command("start", name)
         self._launch_file.write_bytes(self._describe_launch())
 
+    def start_stopped_processes(self) -> None:
+        self._run_command("up")
+        self._launch_file.write_bytes(self._describe_launch())
+
     def stop(self) -> None:
         if (self._directory / "cluster.json").exists():
             self._run_command("down")

@@ -13,12 +13,13 @@ _CPU_STATES = ("user", "user", "kernel", "idle", "disk_wait", "kernel", "kernel"
 
 
 def read_machine_counters(server_roles: Mapping[int, str]) -> dict[str, float]:
-    """Return seconds and bytes. `server_roles` is keyed by pid; a server's main thread is its event loop."""
+    """Return seconds, bytes and reads. `server_roles` is keyed by pid; a main thread is the event loop."""
     counters: Counter[str] = Counter()
     for state, ticks in zip(_CPU_STATES, Path("/proc/stat").read_text().split()[1:], strict=False):
         counters[f"{state}_s"] += int(ticks) / _TICKS_PER_S
     for fields in map(str.split, Path("/proc/diskstats").read_text().splitlines()):
         if Path("/sys/block", fields[2], "device").exists():
+            counters["disk_reads"] += int(fields[3])
             counters["disk_read_bytes"] += int(fields[5]) * _SECTOR_BYTES
             counters["disk_written_bytes"] += int(fields[9]) * _SECTOR_BYTES
             counters["disk_busy_s"] += int(fields[12]) / 1000

@@ -68,7 +68,7 @@ PROFILES = {
     "site": Profile(
         Dataset(site_count=1, document_count=30_000_000, training_pairs_per_site=100_000, round_count=8),
         rate=3_000,
-        gateways_per_site="4",
+        gateways_per_site="9",
     ),
     "consortium": Profile(
         Dataset(site_count=40, document_count=400_000_000, training_pairs_per_site=5_000, round_count=8),

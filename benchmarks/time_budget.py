@@ -51,6 +51,7 @@ def format_activity(
     for activity_name, total in sorted(totals.items()):
         values = {name: each[activity_name] for name, each in activities.items() if activity_name in each}
         scale, unit = (1e-6, "MB/s") if activity_name.endswith("_bytes") else (1, "cores")
+        unit = "per s" if activity_name == "disk_reads" else unit
         highest = sorted(values, key=values.__getitem__, reverse=True)[:_LISTED_COUNT]
         yield (
             f"  {activity_name:<26}{scale * total:9.1f} {unit:<6}"
