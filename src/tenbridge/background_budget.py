@@ -25,6 +25,8 @@ INCREASE_FACTOR, DECREASE_FACTOR = 1.25, 0.5
 MAX_USAGE_MULTIPLE = 3.0
 # A few percent of an event loop, which cannot move DELAY_QUANTILE: the delay at this rate has other causes.
 MIN_BYTES_PER_S = 8.0 * 1024**2
+# A byte that is only copied between a file and a peer takes this share of the event loop's time for a put's.
+COPY_WEIGHT = 1 / 3
 # Pacing stretches a task to at most this share of its timeout, which several consecutive tasks share.
 MAX_TIMEOUT_SHARE = 0.125
 SEARCH_RATE_HALF_LIFE_S = 3.0

@@ -11,9 +11,10 @@ import pytest
 from tenbridge.index.jobs import IndexJob, run_index_job
 from tenbridge.node.builds.segments import IndexMaintenance
 from tests.index.support import IndexedShards, create_vectors
+from tests.node.test_cancelled_jobs import NO_ASSIGNMENTS
 
 
-async def run_job(job, result_type, is_urgent):
+async def run_job(job, result_type, is_urgent, callbacks):
     assert is_urgent()
     return run_index_job(msgspec.msgpack.decode(job.index_job, type=IndexJob), np.zeros((0, 8), np.float32))
 
@@ -30,7 +31,7 @@ def test_purge_keeps_a_segment_for_the_complete_shards(tmp_path, shard_with_dele
     sampler = Mock(collect_calibration_queries=AsyncMock(return_value=[]))
     sharing = Mock(announce_build=nullcontext)
     maintenance = IndexMaintenance(
-        shards, AsyncMock(), sampler, Mock(run_promotable=run_job), sharing, Mock()
+        shards, AsyncMock(), sampler, Mock(run_promotable=run_job), sharing, NO_ASSIGNMENTS, Mock()
     )
 
     asyncio.run(maintenance.purge_segments("sha256", lambda: True))

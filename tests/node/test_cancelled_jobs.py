@@ -17,6 +17,8 @@ from tenbridge.service import TaskSet
 from tenbridge.training.jobs import TrainJob, TrainResult
 from tests.index.support import IndexedShards, create_vectors
 
+NO_ASSIGNMENTS = Mock(borrow_workers=lambda *_: contextlib.nullcontext([]))
+
 
 @contextlib.asynccontextmanager
 async def start_worker():
@@ -47,7 +49,9 @@ def test_build_without_its_files_fails_only_if_its_index_is_still_open(tmp_path,
 
     async def run_build():
         async with start_worker() as worker:
-            maintenance = IndexMaintenance(shards, Mock(fetch=fetch_model), sampler, worker, sharing, Mock())
+            maintenance = IndexMaintenance(
+                shards, Mock(fetch=fetch_model), sampler, worker, sharing, NO_ASSIGNMENTS, Mock()
+            )
             await maintenance.purge_segments("sha256", lambda: False)
 
     with contextlib.nullcontext() if is_retired else pytest.raises(UnavailableError, match="FileNotFound"):
@@ -75,7 +79,9 @@ def test_waiting_build_neither_keeps_its_retired_index_nor_reaches_its_successor
     sharing = Mock(announce_build=contextlib.nullcontext, copy_segment=AsyncMock(return_value=False))
     sharing.list_new_shards = lambda index: []
     sampler = Mock(collect_calibration_queries=AsyncMock(return_value=[]))
-    IndexMaintenance(shards, AsyncMock(), sampler, Mock(run_promotable=run_job), sharing, tasks)
+    IndexMaintenance(
+        shards, AsyncMock(), sampler, Mock(run_promotable=run_job), sharing, NO_ASSIGNMENTS, tasks
+    )
     start_due_jobs = tasks.run_periodically.call_args_list[0].args[0]
     asyncio.run(start_due_jobs())
     asyncio.run(tasks.spawn.call_args.args[0])

@@ -41,7 +41,7 @@ def test_scrubbing_cycle_depends_on_the_row_count(row_count, expected_cycle_s):
 @pytest.mark.parametrize(("new_row_count", "live_count_change"), [(1, 1), (0, -1)], ids=["puts", "deletes"])
 def test_accumulated_writes_wake_the_index_maintenance(new_row_count, live_count_change):
     (shards, rows), tasks = create_shards(1_000), Mock()
-    IndexMaintenance(shards, Mock(), Mock(), Mock(), Mock(), tasks)
+    IndexMaintenance(shards, Mock(), Mock(), Mock(), Mock(), Mock(), tasks)
     arguments = {call.args[2]: call.args for call in tasks.run_periodically.call_args_list}
     watch_writes, wake_event = arguments["watch writes"][0], arguments["maintain indexes"][3]
 

@@ -90,3 +90,14 @@ def test_segment_from_before_an_erasure_is_not_copied(cluster):
     wait_until(get_segment_file(cluster, FIRST, sha256).exists)
     assert get_segment_file(cluster, FIRST, sha256).read_bytes() != old_content
     assert f"sha256={sha256} at {LAST} does not fit" in cluster.read_log(FIRST)
+
+
+def test_nodes_adopt_the_last_nodes_rebuild(cluster):
+    sha256 = activate_new_version(cluster)
+    # A tail of over a quarter of the segment's rows makes a rebuild of all rows due.
+    put_texts(cluster, create_texts("later", len(TEXTS) // 2))
+    for name in (FIRST, SECOND):
+        wait_until(
+            lambda name=name: f"copied segments of sha256={sha256} from level=0" in cluster.read_log(name)
+        )
+    check_first_hits(cluster)

@@ -66,6 +66,15 @@ def test_equal_document_counts_do_not_make_a_build_ready():
     assert (build.ready, build.fraction, build.estimated_remaining_s) == (False, 0.9, 3.0)
 
 
+def test_remaining_time_includes_indexing_and_is_unknown_without_a_measurement():
+    waiting = [replace(create_report(name), indexed_versions=[1]) for name in "abc"]
+    assert assess_build(*waiting).estimated_remaining_s is None
+    builder = replace(waiting[2], indexing_times={2: 40.0})
+    assert assess_build(*waiting[:2], builder).estimated_remaining_s == 40
+    embedding = replace(create_report("c", missing_vector_counts={1: 0, 2: 30}), indexing_times={2: 40.0})
+    assert assess_build(*waiting[:2], embedding).estimated_remaining_s == 43
+
+
 def test_replaced_node_does_not_delay_the_building_version():
     replaced = create_report("c", missing_vector_counts={1: 40, 2: 100})
     active, building = summarize_site(

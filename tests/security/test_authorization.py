@@ -94,6 +94,7 @@ NODE_METHODS = {
         replicate announce_record fetch_model get_vectors sample_pairs sample_texts commit_reservation
         commit_manifest commit_record read_local_witness get_node_status search_shards ping_search
         reserve_number store_model read_witness adopt_record read_model store_features read_segment
+        list_segments assign_lists
         announce_policy report_quota_usage read_policy read_configured_training import_training_settings
         read_flushed_revision confirm_open_site list_restoring_shards relink_chunks await_chunk_links
         abandon_versions commit_abandoned_versions finish_witness_repair commit_witness_repair

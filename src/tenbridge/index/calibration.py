@@ -8,6 +8,7 @@ queries must reach the target by itself.
 
 import math
 from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from itertools import product
 from typing import NamedTuple
 
@@ -15,8 +16,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from tenbridge._native import scan
-from tenbridge.index.codebook import Codebook
-from tenbridge.index.hits import list_hit_rows, select_hits, split_hit_block
+from tenbridge.index.codebook import Codebook, count_build_threads
+from tenbridge.index.hits import join_hit_blocks, list_hit_rows, select_hits, split_hit_block
 from tenbridge.index.segment import Effort
 
 _MIN_QUERY_COUNT, _MAX_QUERY_COUNT = 256, 512
@@ -110,7 +111,7 @@ class Calibrator:
         self._sample_count = len(samples) + len(synthetic)
 
         limits = (_DEEP_RANK,) * len(queries)
-        block = scan.search(shards, (), self._queries, codebook.dimension, limits)[0]
+        block = self._search_segments(self._queries, limits, ())[0]
         self._exact_scores = _read_scores(block, limits)
         hit_rows = np.array(list(map(list_hit_rows, split_hit_block(block))))
         self._reference_rank = math.ceil(math.sqrt(codebook.list_count) / 8)
@@ -220,8 +221,21 @@ class Calibrator:
     def _run_queries(
         self, queries: NDArray[np.float32], limits: tuple[int, ...], effort: Effort
     ) -> tuple[bytes, int, int]:
-        segments = (self._create_view(effort),)
-        return scan.search(self._shards, segments, queries, self._codebook.dimension, limits)
+        return self._search_segments(queries, limits, (self._create_view(effort),))
+
+    def _search_segments(
+        self, queries: NDArray[np.float32], limits: tuple[int, ...], segments: tuple[scan.SegmentView, ...]
+    ) -> tuple[bytes, int, int]:
+        """Like `scan.search` for equal `limits`, in the build's threads."""
+
+        def search_part(part: NDArray[np.float32]) -> tuple[bytes, int, int]:
+            return scan.search(self._shards, segments, part, self._codebook.dimension, limits[: len(part)])
+
+        thread_count = count_build_threads(self._codebook.list_count)
+        with ThreadPoolExecutor(thread_count) as pool:
+            results = pool.map(search_part, np.array_split(queries, thread_count))
+            blocks, scanned_counts, reranked_counts = zip(*results, strict=True)
+        return join_hit_blocks(list(blocks)), sum(scanned_counts), sum(reranked_counts)
 
 
 def _read_scores(block: bytes, limits: Sequence[int]) -> NDArray[np.float64]:

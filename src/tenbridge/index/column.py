@@ -24,6 +24,7 @@ from tenbridge.index.bitmaps import (
     Bitmap,
     clear_bits,
     count_set_bits,
+    find_set_bits,
     get_bits,
     read_bits,
 )
@@ -60,15 +61,28 @@ def map_vectors(path: Path, dimension: int) -> NDArray[np.float16]:
     return content[: len(content) - len(content) % (2 * dimension)].view(np.float16).reshape(-1, dimension)
 
 
-def read_checksums(directory: Path, shard: int, start: int, stop: int) -> NDArray[np.uint32]:
-    path = _get_checksum_path(directory, shard)
-    checksums = np.fromfile(path, np.uint32, stop - start, offset=start * _CHECKSUM_BYTES)
-    return np.pad(checksums, (0, stop - start - len(checksums)))
-
-
 def compute_checksums(vectors: NDArray[np.float16], rows: NDArray[np.int64] | int) -> NDArray[np.uint32]:
     """`rows` has the row of each vector, or is the first of consecutive rows."""
     return np.frombuffer(scan.compute_checksums(vectors, 2 * vectors.shape[1], rows), np.uint32)
+
+
+class VectorReader:
+    """Another process's view of the rows in [start, stop). Any thread may use it."""
+
+    def __init__(self, directory: Path, shard: int, dimension: int, start: int, stop: int) -> None:
+        self.vectors = map_vectors(get_vector_path(directory, shard), dimension)
+        self.invalid_rows: set[int] = set()
+        path = _get_checksum_path(directory, shard)
+        checksums = np.fromfile(path, np.uint32, stop - start, offset=start * _CHECKSUM_BYTES)
+        self._checksums, self._start = np.pad(checksums, (0, stop - start - len(checksums))), start
+
+    def read_vectors(self, rows: NDArray[np.int64]) -> NDArray[np.float16]:
+        """A vector that is damaged, or has been erased meanwhile, reads as zero."""
+        vectors = self.vectors.take(rows, axis=0)
+        is_invalid = compute_checksums(vectors, rows) != self._checksums[rows - self._start]
+        vectors[is_invalid] = 0
+        self.invalid_rows.update(rows[is_invalid].tolist())
+        return vectors
 
 
 class VectorColumn:
@@ -135,9 +149,9 @@ class VectorColumn:
 
     def read_vectors(self, rows: NDArray[np.int64]) -> tuple[NDArray[np.int64], NDArray[np.float16]]:
         rows = self._select_present_rows(rows)
-        vectors = self._vectors[rows]
+        vectors = self._vectors.take(rows, axis=0)
         is_intact = compute_checksums(vectors, rows) == self._checksums[rows]
-        return rows[is_intact], vectors[is_intact]
+        return (rows, vectors) if is_intact.all() else (rows[is_intact], vectors[is_intact])
 
     def erase_vectors(self, rows: NDArray[np.int64]) -> None:
         # After a power loss, a row can hold a vector without its checksum, and so count as absent.
@@ -177,10 +191,12 @@ class VectorColumn:
         return self._select_present_rows(np.flatnonzero(differs) + start)
 
     def find_missing_rows(self, snapshot: RowSnapshot, start: int, stop: int) -> NDArray[np.int64]:
-        rows = snapshot.find_live_rows(start, stop)
-        is_missing = rows >= 8 * len(self._presence)
-        is_missing[~is_missing] = ~get_bits(self._presence, rows[~is_missing])
-        return rows[is_missing]
+        stop = max(min(stop, snapshot.row_count), start)
+        bits = self._read_missing_bits(snapshot, start, stop)
+        if not bits & (bits + 1):
+            return np.arange(start, start + bits.bit_length())
+        bitmap = np.frombuffer(bits.to_bytes((stop - start + 7) >> 3, "little"), np.uint8)
+        return find_set_bits(bitmap, 0, stop - start) + start
 
     def find_first_missing_row(self, snapshot: RowSnapshot, start: int) -> int | None:
         """Return the first live row from `start` on that has no vector."""

@@ -50,6 +50,8 @@ class SegmentHeader(msgspec.Struct, frozen=True):
     search_seconds: float
     # The effort was converted from format 1, with a wide reserve. A new build is cheaper to search.
     is_outdated: bool = False
+    # Each whole shard's dead rows when the build was planned.
+    dead_counts: dict[int, int] = {}
 
 
 class SegmentArrays(NamedTuple):

@@ -21,7 +21,7 @@ from tenbridge.index.column import VectorColumn
 from tenbridge.index.hybrid import LexicalSearch
 from tenbridge.index.jobs import IndexJob, ShardRange
 from tenbridge.index.planning import SegmentUsage, choose_rebuild, choose_rebuild_level, compute_tail_limit
-from tenbridge.index.segment import Segment, get_segment_path, open_segment
+from tenbridge.index.segment import Segment, SegmentHeader, get_segment_path, open_segment
 from tenbridge.index.segment_shards import open_segment_for_shards
 from tenbridge.storage.rows import RowSnapshot
 
@@ -153,6 +153,10 @@ class VersionIndex:
         """Its codebook may reflect dead rows of a shard that is on another node."""
         return any(segment.header.is_outdated for segment in self._chain.segments)
 
+    @property
+    def segment_headers(self) -> list[SegmentHeader]:
+        return [segment.header for segment in self._chain.segments]
+
     def discard_newer_segments(self, snapshots: Mapping[int, RowSnapshot]) -> None:
         """Remove the first segment that reflects a write unknown to `snapshots`, and all later ones."""
         segments = takewhile(lambda segment: not _is_newer(segment, snapshots), self._chain.segments)
@@ -255,8 +259,9 @@ class VersionIndex:
                 ranges.append(ShardRange(shard, start, start, b""))
             else:
                 stop = self._chain.stops[shard] if is_merge else snapshot.row_count
+                liveness = snapshot.liveness[start >> 3 : (stop + 7) >> 3].tobytes()
                 ranges.append(
-                    ShardRange(shard, start, stop, snapshot.liveness[start >> 3 : (stop + 7) >> 3].tobytes())
+                    ShardRange(shard, start, stop, liveness, snapshot.row_count - snapshot.live_count)
                 )
         output_name = f"build-{secrets.token_hex(8)}.tmp"
         (self._directory / output_name).touch(0o600)

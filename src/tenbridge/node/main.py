@@ -10,6 +10,7 @@ from tenbridge.audit.log import AuditLog
 from tenbridge.background_budget import BackgroundBudget
 from tenbridge.config import Consortium, NodeConfig, prepare_process
 from tenbridge.errors import ConfigurationError
+from tenbridge.node.builds.assignments import AssignmentSharing
 from tenbridge.node.builds.backfill import Backfill
 from tenbridge.node.builds.embedding import RowEmbedder
 from tenbridge.node.builds.samples import SiteSampler
@@ -145,7 +146,8 @@ async def _run_services(
     )
     stalls = StallMonitor(shards, slots, backfill, worker, tasks)
     sharing.is_build_stalled = stalls.is_build_stalled
-    indexes = IndexMaintenance(shards, models, sampler, worker, sharing, tasks)
+    assignments = AssignmentSharing(network, shards, slots.directory, worker)
+    indexes = IndexMaintenance(shards, models, sampler, worker, sharing, assignments, tasks)
     eraser = Eraser(shards, slots, indexes, terms, sharing, directory)
     erasure = ErasureService(
         network, shards, hosting, eraser, audit, directory, settings.erasure_deadline_s, tasks

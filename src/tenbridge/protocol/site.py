@@ -1,8 +1,6 @@
 """Calls between the nodes of one site."""
 
-from typing import Annotated
-
-from msgspec import Meta, Struct
+from msgspec import Struct
 
 from tenbridge.protocol.method import Caller, Empty, Method
 from tenbridge.protocol.versions import (
@@ -49,22 +47,6 @@ class VectorReply(Struct, frozen=True):
     is_stalled: bool = False
 
 
-class SegmentRequest(Struct, frozen=True):
-    """Asks for a part of the file of an index's first segment. `generations` is by the caller's shards."""
-
-    sha256: str
-    offset: Annotated[int, Meta(ge=0)]
-    generations: dict[int, int]
-
-
-class SegmentChunk(Struct, frozen=True):
-    """`content` is empty at the end of the file, and while there is no file."""
-
-    content: bytes
-    is_building: bool
-    total_bytes: int = 0
-
-
 class PairsRequest(Struct, frozen=True):
     shard: int
     start_key: bytes
@@ -95,7 +77,6 @@ ANNOUNCE_RECORD = Method("announce_record", Signed, Empty, _NODE)
 FETCH_MODEL = Method("fetch_model", str, Empty, _NODE)
 STORE_FEATURES = Method("store_features", StoreFeaturesRequest, Empty, _NODE, bulk=True)
 GET_VECTORS = Method("get_vectors", VectorRequest, VectorReply, _NODE, bulk=True)
-READ_SEGMENT = Method("read_segment", SegmentRequest, SegmentChunk, _NODE, bulk=True)
 SAMPLE_PAIRS = Method("sample_pairs", PairsRequest, PairsReply, _NODE, bulk=True)
 SAMPLE_TEXTS = Method("sample_texts", TextsRequest, list[str], _NODE, bulk=True)
 

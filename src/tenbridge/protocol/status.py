@@ -107,6 +107,8 @@ class NodeStatus(Struct, frozen=True, kw_only=True):
     stalls: list[str] = []
     # The site's readiness for these does not wait for this node, if a majority remains without it.
     stalled_versions: list[int] = []
+    # By version, the expected seconds to index its vectors, if the node has measured its speed.
+    indexing_times: dict[int, float] = {}
     embedded_row_count: int = 0
     backbone_row_count: int = 0
     lease_lapse_count: int = 0

@@ -198,7 +198,8 @@ def _assess_build(site: SiteEntry, nodes: Sequence[NodeStatus], model: ModelRefe
             blockers.append(f"{node.name} lacks {max(share, 0.01):.0%} of its vectors")
             blockers += [f"{node.name}: {problem}" for problem in node.problems]
             rate = node.vector_rates.get(model.version, 0)
-            remaining_times.append(sum(counts) / rate if rate > 0 else None)
+            indexing_s = node.indexing_times.get(model.version, 0)
+            remaining_times.append(sum(counts) / rate + indexing_s if rate > 0 else None)
         elif replicas and (
             model.version not in node.loaded_versions
             or any(model.version not in replica.missing_vector_counts for replica in replicas)
@@ -206,6 +207,7 @@ def _assess_build(site: SiteEntry, nodes: Sequence[NodeStatus], model: ModelRefe
             blockers.append(f"{node.name} is loading the model")
         elif replicas and model.version not in node.indexed_versions:
             blockers.append(f"{node.name} is indexing the vectors")
+            remaining_times.append(node.indexing_times.get(model.version))
     if minority_shards := _list_minority_shards(site, nodes):
         blockers.append(f"shards {minority_shards} have no majority of live replicas")
     blockers += _list_gateway_blockers(nodes, model)

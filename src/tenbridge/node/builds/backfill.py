@@ -29,8 +29,8 @@ from tenbridge.protocol.versions import ModelReference
 from tenbridge.service import TaskSet
 from tenbridge.transport.network import Network
 
-# One event-loop turn may verify, send or store all blocks in flight (journal/migration-stalls.md).
-BLOCK_ROWS = 256
+# A block has a fixed cost, but the event loop sends or stores it in one turn (journal/migration-time.md).
+BLOCK_ROWS = 2_048
 # The blocks awaited from one owner at a time. Each has one job in flight.
 BLOCKS_PER_OWNER = JOBS_IN_FLIGHT
 # The owner answers within this time, if only to say that it is still embedding.
@@ -179,9 +179,8 @@ class Backfill:
 
     def _find_missing_rows(self, request: VectorRequest) -> NDArray[np.int64]:
         rows = self._shards.get_replica(request.shard).rows
-        start, stop = compute_block_range(request.block)
         index = self._embedder.require_index(request.sha256)
-        return index.find_missing_rows(request.shard, rows, start, min(stop, rows.row_count))
+        return index.find_missing_rows(request.shard, rows, *compute_block_range(request.block))
 
     async def _copy_block(self, peer_name: str, request: VectorRequest) -> None:
         """Store what the peer delivers. A peer that fails or stalls is skipped for a while."""

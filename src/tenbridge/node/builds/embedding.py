@@ -9,9 +9,10 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
-from tenbridge.background_budget import BackgroundBudget
+from tenbridge.background_budget import COPY_WEIGHT, BackgroundBudget
 from tenbridge.clock import read_clock
 from tenbridge.config import Settings
+from tenbridge.encoder import hashed
 from tenbridge.encoder.model_file import map_model_file
 from tenbridge.errors import UnavailableError, VersionNotReadyError
 from tenbridge.index.bitmaps import get_bits
@@ -21,11 +22,16 @@ from tenbridge.node.state.models import NodeModels
 from tenbridge.node.state.shards import LocalShards, ShardReplica
 from tenbridge.node.worker.client import WorkerClient
 from tenbridge.node.worker.jobs import EMBED_JOB_THREAD_COUNT, EmbedJob, ProjectionJob
+from tenbridge.storage.document_store import DocumentReader
 from tenbridge.storage.models import SERVED_VERIFICATION_INTERVAL_S
 from tenbridge.transport.network import Network
 
-# The records of one job are encoded in one event-loop turn.
-MAX_JOB_ROWS = 512
+MAX_JOB_ROWS = 2_048
+# A job cannot be cancelled, and a transformer needs seconds for this many.
+MAX_TRANSFORMER_JOB_ROWS = 256
+# The event loop encodes a job in one turn. Its records are read in steps, until they have this size.
+MAX_JOB_BYTES = 1024 * 1024
+ROWS_PER_READ = 128
 # Under a configured rate limit, a job has the rows of at most this time.
 MAX_THROTTLED_JOB_S = 0.15
 # Further jobs are read and transferred while the worker's threads are busy.
@@ -34,8 +40,19 @@ JOBS_IN_FLIGHT = EMBED_JOB_THREAD_COUNT + 2
 RESERVED_DISK_BYTES = 256 * 1024 * 1024
 
 
-def _read_backbone_id(model_path: Path) -> str | None:
-    return map_model_file(model_path).configuration.get("backbone_id")
+def _read_configuration(model_path: Path) -> dict[str, str]:
+    return map_model_file(model_path).configuration
+
+
+def _read_job_records(reader: DocumentReader, rows: list[int]) -> list[bytes]:
+    """Return the records of the first `rows`."""
+    records: list[bytes] = []
+    byte_count = 0
+    while len(records) < len(rows) and byte_count < MAX_JOB_BYTES:
+        step_records = reader.read_records(rows[len(records) : len(records) + ROWS_PER_READ])
+        byte_count += sum(map(len, step_records))
+        records += step_records
+    return records
 
 
 class RowEmbedder:
@@ -62,7 +79,7 @@ class RowEmbedder:
         self._job_semaphore = asyncio.Semaphore(JOBS_IN_FLIGHT)
         self._next_start_time = 0.0
         self._running_call_count = 0
-        self._backbone_ids: dict[Path, str | None] = {}
+        self._configurations: dict[Path, dict[str, str]] = {}
         self._pacer = budget.create_pacer(settings.rollout_timeout_s)
 
     @property
@@ -102,19 +119,24 @@ class RowEmbedder:
     async def _run_jobs(
         self, replica: ShardReplica, sha256: str, model_path: Path, rows: NDArray[np.int64]
     ) -> None:
-        if model_path not in self._backbone_ids:
-            self._backbone_ids[model_path] = await asyncio.to_thread(_read_backbone_id, model_path)
-        backbone_id = self._backbone_ids[model_path]
+        if model_path not in self._configurations:
+            self._configurations[model_path] = await asyncio.to_thread(_read_configuration, model_path)
+        backbone_id = self._configurations[model_path].get("backbone_id")
+        is_hashed = self._configurations[model_path].get("type") == hashed.ENCODER_TYPE
+        max_row_count = MAX_JOB_ROWS if is_hashed else MAX_TRANSFORMER_JOB_ROWS
         while len(rows):
             async with self._job_semaphore:
-                row_count = await self._wait_for_rate_limit(min(len(rows), MAX_JOB_ROWS))
+                row_count = await self._wait_for_rate_limit(min(len(rows), max_row_count))
                 job_rows, rows = rows[:row_count], rows[row_count:]
                 job_rows = job_rows[get_bits(replica.rows.liveness, job_rows)]
                 self.require_index(sha256)
                 job: EmbedJob | ProjectionJob
                 if backbone_id is None:
                     # In a thread, because the documents of a large site are mostly not in memory.
-                    inputs = await asyncio.to_thread(replica.open_reader().read_records, job_rows.tolist())
+                    inputs = await asyncio.to_thread(
+                        _read_job_records, replica.open_reader(), job_rows.tolist()
+                    )
+                    job_rows, rows = job_rows[: len(inputs)], np.concatenate([job_rows[len(inputs) :], rows])
                     job = EmbedJob(str(model_path), inputs)
                 else:
                     job_rows, inputs = await self.features.obtain_features(
@@ -126,16 +148,15 @@ class RowEmbedder:
                 vectors = np.frombuffer(await self._worker.run(job, bytes), np.float16)
             # A row that was deleted during the job may already have been erased.
             is_live = get_bits(replica.rows.liveness, job_rows)
-            self.require_index(sha256).write_vectors(
-                replica.shard, job_rows[is_live], vectors.reshape(len(job_rows), -1)[is_live]
-            )
+            live_vectors = vectors.reshape(len(job_rows), -1)[slice(None) if is_live.all() else is_live]
+            self.require_index(sha256).write_vectors(replica.shard, job_rows[is_live], live_vectors)
             self.embedded_row_count += len(job_rows)
             await self.pace_rows(len(job_rows), sum(map(len, inputs)) + vectors.nbytes)
 
     async def pace_rows(self, row_count: int, byte_count: int) -> None:
         """Charge the background budget for `row_count` rows that were embedded or copied."""
         live_count = sum(replica.rows.live_count for replica in self._shards.replicas.values())
-        await self._pacer.pace_step(byte_count, row_count / max(live_count, 1))
+        await self._pacer.pace_step(round(COPY_WEIGHT * byte_count), row_count / max(live_count, 1))
 
     async def _wait_for_rate_limit(self, row_count: int) -> int:
         """Return how many of `row_count` rows may be embedded now. Live nodes share the site's limit."""
@@ -145,5 +166,6 @@ class RowEmbedder:
         rate = min(self._site_rate_limit / live_node_count, self._node_rate_limit)
         row_count = max(int(min(row_count, rate * MAX_THROTTLED_JOB_S)), 1)
         self._next_start_time = max(self._next_start_time, read_clock()) + row_count / rate
-        await asyncio.sleep(self._next_start_time - read_clock())
+        if rate < math.inf:
+            await asyncio.sleep(self._next_start_time - read_clock())
         return row_count

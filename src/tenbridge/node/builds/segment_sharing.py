@@ -7,14 +7,16 @@ voter's first segment to its own. Measurements are in journal/site-profile.md an
 
 import asyncio
 import logging
+import math
 import os
+from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from msgspec.structs import replace
 
-from tenbridge.background_budget import TaskPacer
+from tenbridge.background_budget import COPY_WEIGHT, TaskPacer
 from tenbridge.clock import read_clock
 from tenbridge.errors import TenbridgeError, VersionNotReadyError
 from tenbridge.files import sync_path, write_incrementally
@@ -26,7 +28,14 @@ from tenbridge.index.version_index import VersionIndex
 from tenbridge.limits import TRANSFER_CHUNK_BYTES
 from tenbridge.node.state.shards import LocalShards
 from tenbridge.protocol.method import Identity
-from tenbridge.protocol.site import READ_SEGMENT, SegmentChunk, SegmentRequest
+from tenbridge.protocol.segments import (
+    LIST_SEGMENTS,
+    READ_SEGMENT,
+    SegmentChunk,
+    SegmentExtent,
+    SegmentList,
+    SegmentRequest,
+)
 from tenbridge.storage.rows import RowSnapshot
 from tenbridge.transport.network import Network, Peer
 
@@ -52,18 +61,31 @@ class SegmentSharing:
         self._shards = shards
         self._directory = directory
         self._pacer = pacer
-        self._building_digests: set[str] = set()
+        self._build_counts: Counter[str] = Counter()
         self._name = network.identity.name
         self._site = network.get_site(network.identity.site)
         network.register(READ_SEGMENT, self._read_chunk)
+        network.register(LIST_SEGMENTS, self._list_segments)
 
     @contextmanager
     def announce_build(self, sha256: str) -> Iterator[None]:
-        self._building_digests.add(sha256)
+        self._build_counts[sha256] += 1
         try:
             yield
         finally:
-            self._building_digests.discard(sha256)
+            self._build_counts -= Counter([sha256])
+
+    def create_request(self, sha256: str) -> SegmentRequest:
+        return SegmentRequest(sha256, 0, self._get_generations(self._shards.replicas))
+
+    def list_extents(self, sha256: str) -> list[SegmentExtent]:
+        index = self._shards.get_index(sha256)
+        return [] if index is None else list(map(describe_segment, index.segment_headers))
+
+    def list_later_equal_peers(self) -> list[Peer]:
+        """Return the nodes whose builds this one may wait for, the last first."""
+        sources = self._list_sources(set(self._shards.replicas), timeout_s=math.inf)
+        return [peer for peer, timeout_s in sources if timeout_s]
 
     def list_new_shards(self, index: VersionIndex) -> list[int]:
         """Return the shards that are moving to this node, and are in no segment yet."""
@@ -96,7 +118,7 @@ class SegmentSharing:
         for peer, timeout_s in self._list_sources(shards, MIN_WAIT_S + row_count * MAX_WAIT_S_PER_ROW):
             try:
                 if await self._wait_for_segment(peer, request, timeout_s):
-                    await self._download_segment(peer, request, temporary_path)
+                    await self.download_segment(peer, request, temporary_path)
                     header = await asyncio.to_thread(_adapt_segment, temporary_path, job)
                     if await self._check_header(header, job, shards):
                         temporary_path.replace(job.output_path)
@@ -150,7 +172,7 @@ class SegmentSharing:
                 return False
             await asyncio.sleep(POLL_INTERVAL_S)
 
-    async def _download_segment(self, peer: Peer, request: SegmentRequest, path: Path) -> None:
+    async def download_segment(self, peer: Peer, request: SegmentRequest, path: Path) -> None:
         path.touch(0o600)
         with path.open("wb") as file:
             while True:
@@ -158,7 +180,7 @@ class SegmentSharing:
                 if not chunk.content:
                     break
                 await asyncio.to_thread(write_incrementally, file, chunk.content)
-                await self._pacer.pace_step(len(chunk.content), len(chunk.content) / chunk.total_bytes)
+                await self._pace_chunk(len(chunk.content), chunk.total_bytes)
         await asyncio.to_thread(sync_path, path)
 
     async def _check_header(self, header: SegmentHeader, job: IndexJob, shards: set[int]) -> bool:
@@ -179,22 +201,39 @@ class SegmentSharing:
             for shard in shards
         )
 
-    async def _read_chunk(self, caller: Identity, request: SegmentRequest) -> SegmentChunk:
+    def _require_index(self, request: SegmentRequest) -> None:
         has_same_rows = request.generations.items() <= self._get_generations(self._shards.replicas).items()
         if not has_same_rows or request.sha256 not in self._shards.indexes:
             raise VersionNotReadyError(
                 f"this node has no index for sha256={request.sha256} in generations={request.generations}"
             )
-        is_building = request.sha256 in self._building_digests and not self.is_build_stalled(request.sha256)
-        path = get_segment_path(self._directory / request.sha256, 0)
+
+    def _is_building(self, sha256: str) -> bool:
+        return sha256 in self._build_counts and not self.is_build_stalled(sha256)
+
+    async def _list_segments(self, caller: Identity, request: SegmentRequest) -> SegmentList:
+        self._require_index(request)
+        return SegmentList(self.list_extents(request.sha256), self._is_building(request.sha256))
+
+    async def _read_chunk(self, caller: Identity, request: SegmentRequest) -> SegmentChunk:
+        self._require_index(request)
+        is_building = self._is_building(request.sha256)
+        path = get_segment_path(self._directory / request.sha256, request.level)
         content, total_bytes = await asyncio.to_thread(_read_file_range, path, request.offset)
         # An incoming node, or one that lacks the active version, has no searches that would limit its budget.
         is_incoming = any(
             caller.name not in self._shards.replicas[each].members for each in request.generations
         )
         if content and (is_incoming or self._shards.is_active(request.sha256)):
-            await self._pacer.pace_step(len(content), len(content) / total_bytes)
+            await self._pace_chunk(len(content), total_bytes)
         return SegmentChunk(content, is_building, total_bytes)
+
+    async def _pace_chunk(self, byte_count: int, total_bytes: int) -> None:
+        await self._pacer.pace_step(round(COPY_WEIGHT * byte_count), byte_count / total_bytes)
+
+
+def describe_segment(header: SegmentHeader) -> SegmentExtent:
+    return SegmentExtent(header.starts, header.stops, header.stored_counts, header.is_outdated)
 
 
 def _adapt_segment(path: Path, job: IndexJob) -> SegmentHeader:

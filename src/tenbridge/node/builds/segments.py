@@ -10,15 +10,18 @@ from typing import Any
 
 import msgspec
 
+from tenbridge.clock import read_clock
 from tenbridge.errors import TenbridgeError, UnavailableError
 from tenbridge.index.jobs import IndexJob
 from tenbridge.index.version_index import VersionIndex
+from tenbridge.node.builds.assignments import AssignmentSharing
 from tenbridge.node.builds.samples import SiteSampler
-from tenbridge.node.builds.segment_sharing import SegmentSharing
+from tenbridge.node.builds.segment_following import SegmentFollower
+from tenbridge.node.builds.segment_sharing import MIN_SHARED_ROWS, SegmentSharing
 from tenbridge.node.state.models import NodeModels
 from tenbridge.node.state.shards import LocalShards
 from tenbridge.node.state.verification import verify_vectors
-from tenbridge.node.worker.client import WorkerClient
+from tenbridge.node.worker.client import JobCallbacks, WorkerClient
 from tenbridge.node.worker.jobs import BuildJob
 from tenbridge.protocol.configuration import ReplicaState
 from tenbridge.service import FALLBACK_INTERVAL_S, TaskSet
@@ -40,6 +43,7 @@ class IndexMaintenance:
         sampler: SiteSampler,
         worker: WorkerClient,
         sharing: SegmentSharing,
+        assignments: AssignmentSharing,
         tasks: TaskSet,
     ) -> None:
         self._shards = shards
@@ -47,8 +51,15 @@ class IndexMaintenance:
         self._sampler = sampler
         self._worker = worker
         self._sharing = sharing
+        self._assignments = assignments
+        self._follower = SegmentFollower(shards, sharing)
+        # The indexes whose running job waits for a peer's segments, which may replace those at any level.
+        self._following_digests: set[str] = set()
         self._tasks = tasks
         self._running_jobs: defaultdict[str, list[IndexJob]] = defaultdict(list)
+        # The expected end of each running build, by its `output_name`, and the speed of the last large one.
+        self._end_times: dict[str, float] = {}
+        self._seconds_per_row: float | None = None
         self._failures: dict[str, str] = {}
         # By index, while an erasure waits for its builds.
         self._urgency_checks: dict[str, Callable[[], bool]] = {}
@@ -74,7 +85,11 @@ class IndexMaintenance:
         }
         for sha256 in self._shards.indexes.keys() - self._urgency_checks.keys():
             jobs = self._running_jobs[sha256]
-            while all(job.merged_count for job in jobs) and (build := self._plan_build(sha256)):
+            while (
+                sha256 not in self._following_digests
+                and all(job.merged_count for job in jobs)
+                and (build := self._plan_build(sha256))
+            ):
                 self._tasks.spawn(self._run_due_build(sha256, build), "build a segment")
 
     async def _run_due_build(self, sha256: str, build: Coroutine[Any, Any, None]) -> None:
@@ -149,15 +164,20 @@ class IndexMaintenance:
         job = job or index.plan_job(self._get_snapshots(), purge, self._running_jobs[sha256])
         if job is None:
             return None
+        is_replaceable = not (purge or new_shards or self._running_jobs[sha256])
+        if is_replaceable and job.row_count >= MIN_SHARED_ROWS and index.indexed_row_count:
+            self._following_digests.add(sha256)
         self._running_jobs[sha256].append(job)
         # The job may wait for a peer or the worker, which must not keep a retired index's files mapped.
-        return self._run_job(sha256, weakref.ref(index), job, purge)
+        return self._run_job(sha256, weakref.ref(index), job, purge, sha256 in self._following_digests)
 
     async def _run_job(
-        self, sha256: str, planner: weakref.ref[VersionIndex], job: IndexJob, purge: bool
+        self, sha256: str, planner: weakref.ref[VersionIndex], job: IndexJob, purge: bool, may_follow: bool
     ) -> None:
         try:
             with self._sharing.announce_build(sha256):
+                if may_follow and await self._follow_peer(sha256, planner, job):
+                    return
                 if purge or not await self._sharing.copy_segment(sha256, job):
                     await self._build_segment(sha256, job)
             await self._install_segment(sha256, planner, job)
@@ -170,6 +190,25 @@ class IndexMaintenance:
                 await asyncio.to_thread(job.output_path.unlink, missing_ok=True)
             finally:
                 self._running_jobs[sha256].remove(job)
+                self._end_times.pop(job.output_name, None)
+
+    async def _follow_peer(self, sha256: str, planner: weakref.ref[VersionIndex], job: IndexJob) -> bool:
+        """Return whether `job` is obsolete."""
+
+        def is_cancelled() -> bool:
+            return sha256 in self._urgency_checks or self._get_open_index(sha256, planner) is None
+
+        try:
+            async with self._follower.copy_segments(sha256, job, is_cancelled) as copies:
+                if (index := self._get_open_index(sha256, planner)) is not None and copies:
+                    for copy_job, segment in copies:
+                        index.install_job(copy_job, segment)
+                    logger.info("copied segments of sha256=%s from level=%d on", sha256, copies[0][0].level)
+                is_obsolete = bool(copies) or is_cancelled()
+        finally:
+            self._following_digests.discard(sha256)
+        self._wake_event.set()
+        return is_obsolete
 
     def _get_open_index(self, sha256: str, planner: weakref.ref[VersionIndex]) -> VersionIndex | None:
         """Return None once the index is closed, even if a rollback has opened another one for `sha256`."""
@@ -179,14 +218,32 @@ class IndexMaintenance:
     async def _build_segment(self, sha256: str, job: IndexJob) -> None:
         model_path = await self._models.fetch(sha256)
         sample_queries = await self._sampler.collect_calibration_queries()
-        build_job = BuildJob(str(model_path), msgspec.msgpack.encode(job), sample_queries)
-        invalid_rows = await self._worker.run_promotable(
-            build_job, dict[int, list[int]], partial(self._is_urgent, sha256)
-        )
+        with self._assignments.borrow_workers(sha256, job) as helpers:
+            build_job = BuildJob(str(model_path), msgspec.msgpack.encode(job), sample_queries, len(helpers))
+            callbacks = JobCallbacks(helpers, partial(self._record_progress, job, read_clock()))
+            invalid_rows = await self._worker.run_promotable(
+                build_job, dict[int, list[int]], partial(self._is_urgent, sha256), callbacks
+            )
         for shard, snapshot in self._get_snapshots().items():
             if any(map(snapshot.is_live, invalid_rows[shard])):
                 await verify_vectors(self._shards, sha256)
                 raise UnavailableError(f"the build read corrupt vectors of shard={shard}")
+
+    def _record_progress(self, job: IndexJob, start_time: float, share: float) -> None:
+        duration_s = (read_clock() - start_time) / share
+        self._end_times[job.output_name] = start_time + duration_s
+        if job.row_count >= MIN_SHARED_ROWS:
+            self._seconds_per_row = duration_s / job.row_count
+
+    def estimate_remaining_time(self, sha256: str) -> float | None:
+        """Return the time to index the tail once it has all vectors, if this node has a basis for that."""
+        for job in self._running_jobs.get(sha256, ()):
+            if not job.merged_count and job.output_name in self._end_times:
+                return max(self._end_times[job.output_name] - read_clock(), 0.0)
+        index = self._shards.get_index(sha256)
+        if index is None or self._seconds_per_row is None or self._running_jobs.get(sha256):
+            return None
+        return self._seconds_per_row * index.measure_tail(self._get_snapshots())[0]
 
     async def _install_segment(self, sha256: str, planner: weakref.ref[VersionIndex], job: IndexJob) -> None:
         """The index counts as ready once the segment is installed, so its pages are loaded before."""

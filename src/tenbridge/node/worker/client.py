@@ -6,14 +6,24 @@ import itertools
 import logging
 import os
 import sys
-from collections.abc import Callable, Iterator
-from typing import TypeVar
+from collections.abc import Awaitable, Callable, Iterator, Sequence
+from typing import NamedTuple, TypeVar
 
 import msgspec
 
 from tenbridge.cpu_time import read_cpu_seconds
 from tenbridge.errors import UnavailableError
-from tenbridge.node.worker.jobs import JOB_HEADER, BuildJob, EmbedJob, FeatureJob, JobReply, ProjectionJob
+from tenbridge.node.worker.jobs import (
+    JOB_HEADER,
+    AssignmentJob,
+    BuildJob,
+    EmbedJob,
+    FeatureJob,
+    HelperCall,
+    HelperResult,
+    JobReply,
+    ProjectionJob,
+)
 from tenbridge.node.worker.priority import WorkerPriority
 from tenbridge.service import TaskSet
 from tenbridge.transport.frames import decode_error
@@ -21,6 +31,8 @@ from tenbridge.transport.frames import decode_error
 logger = logging.getLogger(__name__)
 
 ResultT = TypeVar("ResultT")
+# Serves a job's `HelperCall`.
+JobHelper = Callable[[bytes], Awaitable[bytes]]
 
 CHECK_INTERVAL_S = 1.0
 # Consecutive checks in which a worker with jobs has used no CPU time. The second allows for a large fsync.
@@ -29,7 +41,15 @@ KILL_CHECK_COUNT = 120
 URGENCY_CHECK_INTERVAL_S = 0.25
 
 # Their callers repeat them after the worker's death. A training job's failure can end its round.
-_REPEATED_JOB_TYPES = (BuildJob, EmbedJob, FeatureJob, ProjectionJob)
+_REPEATED_JOB_TYPES = (AssignmentJob, BuildJob, EmbedJob, FeatureJob, ProjectionJob)
+
+
+class JobCallbacks(NamedTuple):
+    helpers: Sequence[JobHelper] = ()
+    record_progress: Callable[[float], None] = lambda share: None
+
+
+_NO_CALLBACKS = JobCallbacks()
 
 
 class WorkerClient:
@@ -46,6 +66,7 @@ class WorkerClient:
         self._start_lock = asyncio.Lock()
         self._job_ids = itertools.count()
         self._replies: dict[int, asyncio.Future[JobReply | None]] = {}
+        self._callbacks: dict[int, JobCallbacks] = {}
         self._idle_check_count = 0
 
     @property
@@ -65,12 +86,15 @@ class WorkerClient:
         finally:
             self._urgent_count -= 1
 
-    async def run(self, job: msgspec.Struct, result_type: type[ResultT]) -> ResultT:
+    async def run(
+        self, job: msgspec.Struct, result_type: type[ResultT], callbacks: JobCallbacks = _NO_CALLBACKS
+    ) -> ResultT:
         """A cancelled job still runs to its end in the worker."""
         job_input = self._job_input or await asyncio.shield(self._start_process())
         job_id = next(self._job_ids)
         body = msgspec.msgpack.encode(job)
         self._replies[job_id] = asyncio.get_running_loop().create_future()
+        self._callbacks[job_id] = callbacks
         is_training = not isinstance(job, _REPEATED_JOB_TYPES)
         self._training_job_count += is_training
         try:
@@ -79,7 +103,7 @@ class WorkerClient:
                 job_input.write(JOB_HEADER.pack(len(body), job_id) + body)
                 reply = await self._replies[job_id]
         finally:
-            del self._replies[job_id]
+            del self._replies[job_id], self._callbacks[job_id]
             self._training_job_count -= is_training
         if reply is None:
             raise UnavailableError(f"the worker ended during job={type(job).__name__}")
@@ -98,14 +122,18 @@ class WorkerClient:
             self._tasks.spawn(worker._stop_process(), "stop worker")
 
     async def run_promotable(
-        self, job: BuildJob, result_type: type[ResultT], is_urgent: Callable[[], bool]
+        self,
+        job: BuildJob,
+        result_type: type[ResultT],
+        is_urgent: Callable[[], bool],
+        callbacks: JobCallbacks = _NO_CALLBACKS,
     ) -> ResultT:
         """Run `job`, and restart it in its own worker of normal priority once `is_urgent()`.
 
         Raising this worker's priority would need a privilege, and would raise that of its other jobs too.
         """
         if not is_urgent():
-            attempt = asyncio.create_task(self.run(job, result_type))
+            attempt = asyncio.create_task(self.run(job, result_type, callbacks))
             try:
                 while not (await asyncio.wait([attempt], timeout=URGENCY_CHECK_INTERVAL_S))[0]:
                     if is_urgent() and not self._training_job_count:
@@ -140,7 +168,7 @@ class WorkerClient:
                     raise UnavailableError("the worker started without pipes")
                 self._job_input = process.stdin
                 self._reader = self._tasks.spawn(
-                    self._read_replies(process, process.stdout), "read worker replies"
+                    self._read_replies(process, process.stdin, process.stdout), "read worker replies"
                 )
                 if self._has_low_priority:
                     priority = WorkerPriority(process.pid).manage_priority(
@@ -160,13 +188,33 @@ class WorkerClient:
         logger.warning("killing the worker with pid=%d, which has jobs but uses no CPU time", process.pid)
         process.kill()
 
-    async def _read_replies(self, process: asyncio.subprocess.Process, output: asyncio.StreamReader) -> None:
+    async def _answer_call(self, job_input: asyncio.StreamWriter, job_id: int, call: HelperCall) -> None:
+        """The call fails if its job was cancelled, or runs without helpers."""
+        helpers, content = self._callbacks.get(job_id, _NO_CALLBACKS).helpers, b""
+        try:
+            if helpers:
+                content = await helpers[call.helper_index](call.content)
+        finally:
+            if not job_input.is_closing():
+                body = msgspec.msgpack.encode(HelperResult(call.id, content))
+                job_input.write(JOB_HEADER.pack(len(body), job_id) + body)
+
+    async def _read_replies(
+        self,
+        process: asyncio.subprocess.Process,
+        job_input: asyncio.StreamWriter,
+        output: asyncio.StreamReader,
+    ) -> None:
         try:
             while True:
                 length, job_id = JOB_HEADER.unpack(await output.readexactly(JOB_HEADER.size))
                 reply = msgspec.msgpack.decode(await output.readexactly(length), type=JobReply)
                 self._idle_check_count = 0
-                if (future := self._replies.get(job_id)) is not None and not future.done():
+                if reply.call is not None:
+                    self._tasks.spawn(self._answer_call(job_input, job_id, reply.call), "call a job's helper")
+                elif reply.progress:
+                    self._callbacks.get(job_id, _NO_CALLBACKS).record_progress(reply.progress)
+                elif (future := self._replies.get(job_id)) is not None and not future.done():
                     future.set_result(reply)
         except asyncio.IncompleteReadError as error:
             raise UnavailableError(f"the worker with pid={process.pid} ended") from error

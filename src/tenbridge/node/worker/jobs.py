@@ -35,15 +35,40 @@ class ProjectionJob(msgspec.Struct, frozen=True, tag=True):
 
 
 class BuildJob(msgspec.Struct, frozen=True, tag=True):
-    """`index_job` is an encoded `IndexJob`; `sample_queries` calibrate it."""
+    """`index_job` is an encoded `IndexJob`; `sample_queries` calibrate it, and peers help with it."""
 
     model_path: str
     index_job: bytes
     sample_queries: list[str]
+    helper_count: int = 0
+
+
+class AssignmentJob(msgspec.Struct, frozen=True, tag=True):
+    """Runs a peer's encoded `AssignmentTask` on the index in `directory`."""
+
+    directory: str
+    task: bytes
+
+
+class HelperCall(msgspec.Struct, frozen=True):
+    """A running job's request for its helper number `helper_index`."""
+
+    id: int
+    helper_index: int
+    content: bytes
+
+
+class HelperResult(msgspec.Struct, frozen=True, tag=True):
+    """Answers a `HelperCall`, and gets no reply. `content` is empty after a failure."""
+
+    call_id: int
+    content: bytes
 
 
 class JobReply(msgspec.Struct, frozen=True):
-    """Either an encoded result or an encoded error."""
+    """An encoded result or error. A job continues after a `call`, or `progress` as a share of its time."""
 
     result: bytes = b""
     error: bytes = b""
+    call: HelperCall | None = None
+    progress: float = 0.0

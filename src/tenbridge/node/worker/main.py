@@ -1,11 +1,13 @@
 """The worker process: runs its node's heavy jobs at low priority."""
 
+import itertools
 import logging
 import os
 import sys
 import threading
-from concurrent.futures import ThreadPoolExecutor
-from functools import lru_cache
+from concurrent.futures import Future, ThreadPoolExecutor
+from functools import lru_cache, partial
+from pathlib import Path
 from typing import BinaryIO
 
 import msgspec
@@ -14,15 +16,19 @@ import numpy as np
 from tenbridge.encoder.base import Encoder, InvalidModelError
 from tenbridge.encoder.loading import load_encoder
 from tenbridge.errors import TenbridgeError, UnavailableError
+from tenbridge.index.assignment import run_assignment_task
 from tenbridge.index.jobs import IndexJob, run_index_job
 from tenbridge.logs import configure_logging
 from tenbridge.node.worker.jobs import (
     BUILD_JOB_THREAD_COUNT,
     EMBED_JOB_THREAD_COUNT,
     JOB_HEADER,
+    AssignmentJob,
     BuildJob,
     EmbedJob,
     FeatureJob,
+    HelperCall,
+    HelperResult,
     JobReply,
     ProjectionJob,
 )
@@ -32,9 +38,9 @@ from tenbridge.transport.frames import encode_error
 
 logger = logging.getLogger(__name__)
 
-Job = EmbedJob | FeatureJob | ProjectionJob | BuildJob | TrainingJob
+Job = EmbedJob | FeatureJob | ProjectionJob | BuildJob | AssignmentJob | TrainingJob
 
-_decode_job = msgspec.msgpack.Decoder(Job).decode
+_decode_job = msgspec.msgpack.Decoder(Job | HelperResult).decode
 _decode_document = msgspec.msgpack.Decoder(Document).decode
 _load_cached_encoder = lru_cache(maxsize=2)(load_encoder)
 _encoder_lock = threading.Lock()
@@ -46,7 +52,32 @@ def _get_encoder(model_path: str) -> Encoder:
         return _load_cached_encoder(model_path)
 
 
-def _run_job(job: Job) -> object:
+class _NodeChannel:
+    """Any thread may send a reply or call a helper."""
+
+    def __init__(self, output: BinaryIO) -> None:
+        self._output = output
+        self._lock = threading.Lock()
+        self._call_ids = itertools.count()
+        self._results: dict[int, Future[bytes]] = {}
+
+    def send_reply(self, job_id: int, reply: JobReply) -> None:
+        body = msgspec.msgpack.encode(reply)
+        with self._lock:
+            self._output.write(JOB_HEADER.pack(len(body), job_id) + body)
+            self._output.flush()
+
+    def call_helper(self, job_id: int, helper_index: int, content: bytes) -> bytes:
+        call = HelperCall(next(self._call_ids), helper_index, content)
+        result = self._results[call.id] = Future()
+        self.send_reply(job_id, JobReply(call=call))
+        return result.result()
+
+    def deliver_result(self, result: HelperResult) -> None:
+        self._results.pop(result.call_id).set_result(result.content)
+
+
+def _run_job(job_id: int, job: Job, channel: _NodeChannel) -> object:
     if isinstance(job, EmbedJob | FeatureJob):
         texts = [_decode_document(record).text for record in job.records]
         encoder = _get_encoder(job.model_path)
@@ -60,13 +91,21 @@ def _run_job(job: Job) -> object:
         return head.project_features(features).astype(np.float16).tobytes()
     if isinstance(job, BuildJob):
         sample_queries = _get_encoder(job.model_path).encode_queries(job.sample_queries)
-        return run_index_job(msgspec.msgpack.decode(job.index_job, type=IndexJob), sample_queries)
+        helpers = [partial(channel.call_helper, job_id, index) for index in range(job.helper_count)]
+        return run_index_job(
+            msgspec.msgpack.decode(job.index_job, type=IndexJob),
+            sample_queries,
+            helpers,
+            lambda share: channel.send_reply(job_id, JobReply(progress=share)),
+        )
+    if isinstance(job, AssignmentJob):
+        return run_assignment_task(Path(job.directory), job.task)
     return run_training_job(job)
 
 
-def _answer_job(job_id: int, job: Job, output: BinaryIO, output_lock: threading.Lock) -> None:
+def _answer_job(job_id: int, job: Job, channel: _NodeChannel) -> None:
     try:
-        reply = JobReply(result=msgspec.msgpack.encode(_run_job(job)))
+        reply = JobReply(result=msgspec.msgpack.encode(_run_job(job_id, job, channel)))
     except TenbridgeError as error:
         reply = JobReply(error=encode_error(error))
     except Exception as error:
@@ -78,29 +117,28 @@ def _answer_job(job_id: int, job: Job, output: BinaryIO, output_lock: threading.
             logger.exception("job=%s failed", type(job).__name__)
         failure = UnavailableError(f"job={type(job).__name__} failed with {type(error).__name__}")
         reply = JobReply(error=encode_error(failure))
-    body = msgspec.msgpack.encode(reply)
-    with output_lock:
-        output.write(JOB_HEADER.pack(len(body), job_id) + body)
-        output.flush()
+    channel.send_reply(job_id, reply)
 
 
 def main() -> None:
     configure_logging(sys.argv[1])
     # Replies get their own descriptor, so that a library that prints cannot corrupt them.
-    output = os.fdopen(os.dup(sys.stdout.fileno()), "wb")
+    channel = _NodeChannel(os.fdopen(os.dup(sys.stdout.fileno()), "wb"))
     os.dup2(sys.stderr.fileno(), sys.stdout.fileno())
-    output_lock = threading.Lock()
     executors: dict[type, ThreadPoolExecutor] = {
         **dict.fromkeys((EmbedJob, FeatureJob, ProjectionJob), ThreadPoolExecutor(EMBED_JOB_THREAD_COUNT)),
         BuildJob: ThreadPoolExecutor(BUILD_JOB_THREAD_COUNT),
+        AssignmentJob: ThreadPoolExecutor(BUILD_JOB_THREAD_COUNT),
     }
     training_executor = ThreadPoolExecutor(1)
     while len(header := sys.stdin.buffer.read(JOB_HEADER.size)) == JOB_HEADER.size:
         length, job_id = JOB_HEADER.unpack(header)
         if len(body := sys.stdin.buffer.read(length)) < length:
             break
-        job = _decode_job(body)
-        executors.get(type(job), training_executor).submit(_answer_job, job_id, job, output, output_lock)
+        if isinstance(job := _decode_job(body), HelperResult):
+            channel.deliver_result(job)
+        else:
+            executors.get(type(job), training_executor).submit(_answer_job, job_id, job, channel)
     # The node has ended. A running job must not keep writing into a directory that its successor owns.
     os._exit(0)
 
