@@ -1,6 +1,7 @@
 """During an overload, searches are refused without their handler, and otherwise as it would refuse them."""
 
 import asyncio
+import gc
 import gzip
 import re
 from contextlib import asynccontextmanager
@@ -9,6 +10,7 @@ from types import SimpleNamespace
 
 import msgspec
 import pytest
+from aiohttp import web
 from prometheus_client import CollectorRegistry
 
 from tenbridge.audit.log import AuditRecorder
@@ -141,6 +143,23 @@ async def test_body_that_looks_like_a_search_is_not_screened(tmp_path):
         await wait_until(lambda: state.started_count)
         client.writer.write(body)
         assert (await client.read_response()).body == body
+
+
+@pytest.mark.parametrize("is_overloaded", [False, True])
+@run_on_uvloop
+async def test_request_is_freed_without_a_garbage_collection(tmp_path, is_overloaded):
+    async with start_overloaded_server(tmp_path) as state:
+        state.engine.is_overloaded = is_overloaded
+        gc.collect()
+        gc.disable()
+        try:
+            earlier_count = sum(type(each) is web.Request for each in gc.get_objects())
+            for _ in range(20):
+                await state.client.send_request("POST", PATH, gzip.compress(BODY), Content_Encoding="gzip")
+            # A connection keeps its latest request.
+            assert sum(type(each) is web.Request for each in gc.get_objects()) <= earlier_count + 1
+        finally:
+            gc.enable()
 
 
 @run_on_uvloop

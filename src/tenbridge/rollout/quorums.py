@@ -2,6 +2,7 @@
 
 from bisect import bisect_left
 from collections.abc import Collection, Sequence
+from functools import lru_cache
 
 from msgspec.structs import replace
 
@@ -9,6 +10,7 @@ from tenbridge.errors import ConfigurationError
 from tenbridge.protocol.versions import RolloutRecord
 
 
+@lru_cache
 def compute_required(site_count: int, min_coverage: float) -> int:
     """Return the lowest count whose `coverage.fraction` is at least `min_coverage`, and at least 1."""
     return max(1, bisect_left(range(site_count), min_coverage, key=lambda count: count / site_count))

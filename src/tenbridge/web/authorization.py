@@ -15,12 +15,15 @@ from tenbridge.errors import DeadlineExceededError, TenbridgeError
 # A response that is ready only at its deadline may still need one read of the named tokens.
 MIN_CHECK_TIMEOUT_S = 0.1
 
+# The request holds this function. If that held the request, each one would wait for a garbage collection.
+PrefetchBody = Callable[[web.Request], Awaitable[bytes]]
+
 
 @dataclass(slots=True)
 class _Authorization:
     authorize: Callable[[], Awaitable[Principal]]
     decode_timeout: Callable[[bytes], float] | None
-    prefetch_body: Callable[[], Awaitable[bytes]]
+    prefetch_body: PrefetchBody
     arrival_time: float
     deadline: float = math.inf
 
@@ -32,7 +35,7 @@ async def start_authorization(
     request: web.Request,
     authorize: Callable[[], Awaitable[Principal]],
     decode_timeout: Callable[[bytes], float] | None,
-    prefetch_body: Callable[[], Awaitable[bytes]],
+    prefetch_body: PrefetchBody,
 ) -> Principal:
     # `HttpProtocol` knows when the request was read, which a busy event loop did long before this call.
     arrival_time = getattr(request.protocol, "arrival_time", None) or read_clock()
@@ -109,7 +112,7 @@ class _DeadlineTimer:
         if state.decode_timeout is not None:
             # The handler reports an invalid body, after the token has been accepted.
             with suppress(TenbridgeError, OSError, web.RequestPayloadError):
-                body = await state.prefetch_body() if self._body is None else self._body
+                body = await state.prefetch_body(self._request) if self._body is None else self._body
                 set_authorization_deadline(self._request, state.arrival_time + state.decode_timeout(body))
         if state.deadline < math.inf:
             self._timeout.reschedule(self._loop.time() + state.deadline - read_clock())

@@ -2,13 +2,14 @@
 
 import asyncio
 import io
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Iterator
 from contextlib import contextmanager
 
 from aiohttp import web
 
 from tenbridge.errors import OverloadedError
 from tenbridge.limits import MAX_BATCH_BODY_BYTES
+from tenbridge.web.authorization import PrefetchBody
 from tenbridge.web.bodies import PREFETCHED_BODY_KEY, receive_body
 from tenbridge.web.parser import BODY_BUFFER_BYTES
 
@@ -26,7 +27,7 @@ class PrefetchBudget:
         self._free_bytes = PREFETCH_BUDGET_BYTES
 
     @contextmanager
-    def open_prefetch(self, request: web.Request) -> Iterator[Callable[[], Awaitable[bytes]]]:
+    def open_prefetch(self, request: web.Request) -> Iterator[PrefetchBody]:
         """Yield a function that returns the body, and leaves it to `read_body` within the block."""
         reserved_bytes = 0
 
@@ -39,7 +40,7 @@ class PrefetchBudget:
             self._free_bytes -= added_bytes
             reserved_bytes += added_bytes
 
-        async def prefetch_body() -> bytes:
+        async def prefetch_body(request: web.Request) -> bytes:
             buffer = request.setdefault(PREFETCHED_BODY_KEY, io.BytesIO())
             return await receive_body(
                 request, buffer, MAX_BATCH_BODY_BYTES, reserve_memory, COMPRESSED_SLICE_BYTES

@@ -1,7 +1,7 @@
 """Builds an application from routes: authorization, `/livez`, `/metrics` and `/openapi.json`."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Sequence
 from dataclasses import replace
 from functools import cache, partial
 from typing import Any
@@ -14,7 +14,12 @@ from tenbridge.audit.log import AuditRecorder
 from tenbridge.config import Principal
 from tenbridge.errors import InvalidRequestError, OverloadedError, PermissionDeniedError, TenbridgeError
 from tenbridge.security.tokens import Authenticator, MissingRoleError, parse_authorization
-from tenbridge.web.authorization import confirm_authorization, get_earliest_deadline, start_authorization
+from tenbridge.web.authorization import (
+    PrefetchBody,
+    confirm_authorization,
+    get_earliest_deadline,
+    start_authorization,
+)
 from tenbridge.web.bodies import defer_continue, read_body
 from tenbridge.web.json import create_json_response
 from tenbridge.web.openapi import create_openapi_document
@@ -118,9 +123,7 @@ def _require_role(
         with budget.open_prefetch(request) as prefetch_body:
             return await run_handler(request, prefetch_body)
 
-    async def run_handler(
-        request: web.Request, prefetch_body: Callable[[], Awaitable[bytes]]
-    ) -> web.StreamResponse:
+    async def run_handler(request: web.Request, prefetch_body: PrefetchBody) -> web.StreamResponse:
         token, is_admitted, is_authorized = None, False, False
         refused_user: str | None = None
         fields = request[_AUDIT_FIELDS_KEY] = {"route": route_name, "status": None}

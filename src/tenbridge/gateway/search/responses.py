@@ -103,11 +103,7 @@ class ResponseBuilder:
             )
             if selected
             else [],
-            searched_sites=[
-                site
-                for site in outcome.covered_sites
-                if site not in withheld_sites and site not in outcome.failures
-            ],
+            searched_sites=[site for site, each in selected.items() if not each.is_withheld],
             has_hits=bool(hits or query.page),
         )
         notices += explain_identifiers(query.identifiers, bool(identifier_sites))

@@ -74,7 +74,7 @@ class SiteRoutes:
 
     def update_distances(self, now: float) -> None:
         """A hedge from here costs a second round trip. At sites within `backup_round_trip_s`, both fit in
-        about the time that the search takes anyway.
+        the farthest site's one, or are too short to matter.
         """
         if now - self._distance_time < DISTANCE_INTERVAL_S:
             return
@@ -83,7 +83,7 @@ class SiteRoutes:
         self.round_trips_s |= {site: _measure_round_trip(route) for site, route in self._routes.items()}
         min_gain_s = max(self.policy.min_delay_s, MIN_BACKUP_GAIN_S)
         self.max_round_trip_s = max(self.round_trips_s.values())
-        self.backup_round_trip_s = (self.max_round_trip_s + min_gain_s) / 2
+        self.backup_round_trip_s = max(self.max_round_trip_s / 2, min_gain_s)
 
     def list_farthest_first(self, sites: tuple[str, ...]) -> list[tuple[str, Route]]:
         if (routes := self._farthest_first.get(sites)) is None:
