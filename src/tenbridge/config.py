@@ -187,12 +187,23 @@ class OidcConfig(Section, kw_only=True, frozen=True):
     ca_file: Path | None = None
 
 
+class WebhookConfig(Section, kw_only=True, frozen=True):
+    """Receives watch events. Plain HTTP is for loopback only. `ca_file` replaces the trust roots."""
+
+    url: Annotated[
+        str, Meta(pattern=r"^(https://[^/]|http://(127\.0\.0\.1|localhost|\[::1\])(:[0-9]+)?(/|$))")
+    ]
+    secret: Annotated[str, Meta(min_length=32)]
+    ca_file: Path | None = None
+
+
 class GatewayConfig(SiteProcessConfig, kw_only=True, frozen=True):
     """A site's gateways share the secret `pseudonym_key`. Without it, pseudonyms change at each start."""
 
     https_address: Address
     tokens: tuple[TokenEntry, ...]
     oidc: OidcConfig | None = None
+    webhook: WebhookConfig | None = None
     pseudonym_key: Annotated[str, Meta(min_length=32)] | None = None
     # Shows auditors what was searched for. It is off because erasure cannot remove text from a hash chain.
     # Turn it on where retention rules require the text (journal/audit-log.md).

@@ -49,7 +49,7 @@ def test_sign_in_survives_a_reload_and_ends_with_the_token(cluster, open_console
     expect(open_console("site-00", token="wrong").get_by_role("alert")).to_contain_text("Not signed in")
     admin = cluster.create_client(role="admin")
     page = open_console("site-00", token=admin.create_token("maria", "analyst").secret)
-    expect(page.get_by_role("link")).to_have_text(["Search", "My requests", "Consortium"])
+    expect(page.get_by_role("link")).to_have_text(["Search", "Watches", "My requests", "Consortium"])
     page.reload()
     expect(page.get_by_role("banner")).to_contain_text("maria · analyst at site-00")
     admin.revoke_token("maria")

@@ -6,6 +6,7 @@ from scipy.special import erf, logsumexp, softmax
 
 from tenbridge.encoder import backbone, head
 from tenbridge.encoder.base import InvalidModelError
+from tenbridge.encoder.contrastive import IMAGINARY_POSITIVE_SCORE
 from tenbridge.encoder.frozen import FrozenEncoder, freeze_transformer
 from tenbridge.encoder.head import normalize_rows
 from tenbridge.encoder.model_file import ModelFile
@@ -113,7 +114,8 @@ def test_versions_share_a_bounded_cache_of_features(frozen, load_content, monkey
     assert window_counts == [3, 1]
 
 
-def test_gradient_matches_the_loss():
+@pytest.mark.parametrize("positive_count", [3, 2])
+def test_gradient_matches_the_loss(positive_count):
     generator = np.random.default_rng(0)
     weights, direction = generator.normal(size=(2, 8, 4))
     features, mask = normalize_rows(generator.normal(size=(8, 8))), np.eye(3, 5, 2, dtype=bool)
@@ -122,10 +124,15 @@ def test_gradient_matches_the_loss():
         vectors = features @ weights / np.linalg.norm(features @ weights, axis=1, keepdims=True)
         scores = np.where(mask, -np.inf, vectors[:3] @ vectors[3:].T)
         logits = scores / head.TEMPERATURE
-        return (logsumexp(logits, axis=1) - logits.diagonal()).mean()
+        targets = logits.diagonal().copy()
+        targets[positive_count:] = IMAGINARY_POSITIVE_SCORE / head.TEMPERATURE
+        totals = logsumexp(logits, axis=1)
+        totals[positive_count:] = np.logaddexp(totals, targets)[positive_count:]
+        return (totals - targets).sum() / positive_count
 
     expected = (compute_loss(weights + 1e-6 * direction) - compute_loss(weights - 1e-6 * direction)) / 2e-6
-    assert (head.compute_gradient(weights, features, mask) * direction).sum() == pytest.approx(expected, 1e-4)
+    gradient = head.compute_gradient(weights, features, mask, positive_count)
+    assert (gradient * direction).sum() == pytest.approx(expected, 1e-4)
 
 
 def test_rounds_train_only_the_head_and_decay_to_the_initial_one(model, frozen, load_content):

@@ -49,7 +49,7 @@ def test_batches_cover_each_pair_and_mask_known_positives():
     assert [len(batch.queries) for batch in batches] == [17, 16]
     batch_pairs = [pair for batch in batches for pair in zip(batch.queries, batch.documents, strict=True)]
     assert sorted(batch_pairs) == sorted(pairs)
-    for queries, documents, mask in batches:
+    for queries, documents, mask, _ in batches:
         for row, column in np.ndindex(mask.shape):
             assert mask[row, column] == (row != column and (queries[row], documents[column]) in pairs)
 

@@ -27,6 +27,7 @@ TYPES_BY_HEADING = {
     "Coordinator": [config.CoordinatorConfig],
     "Bootstrap tokens": [config.Principal, config.TokenEntry],
     "OIDC": [config.OidcConfig],
+    "Webhook": [config.WebhookConfig],
     "Audit log": [config.AuditConfig],
     "etcd": [config.EtcdConfig],
     "Consortium file": [config.Consortium],

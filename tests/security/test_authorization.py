@@ -55,6 +55,11 @@ GATEWAY_ROUTES = PUBLIC_ROUTES | {
     "GET /v1/access-inbox/{request_id}": "approver",
     "POST /v1/access-inbox/{request_id}/approval": "approver",
     "POST /v1/access-inbox/{request_id}/denial": "approver",
+    "POST /v1/watches": "analyst",
+    "GET /v1/watches": "analyst",
+    "DELETE /v1/watches/{watch_id}": "analyst",
+    "GET /v1/watch-events": "analyst",
+    "POST /v1/feedback": "analyst",
     "GET /v1/backup": "admin",
     "POST /v1/restore": "admin",
     "POST /v1/restore/start": "admin",
@@ -101,8 +106,11 @@ NODE_METHODS = {
         read_node_history announce_restore close_site verify_site_id search_shards_bulk cancel_backup
         add_access_request read_access_request list_access_requests list_requesters
         ping_node forward_call serve_forwarded_call find_continuation erase_references read_verified_positions
+        scan_watched_shard read_site_scope
     """,
     "own_gateway": """
+        add_watch delete_watch list_watches list_watch_events sync_poller await_watch update_lane
+        acknowledge_events scan_watched_site add_feedback
         put_documents delete_documents delete_cases add_pairs get_document search_site ping_search
         list_records
         list_file_documents count_private_documents link_chunks delete_legacy_chunks
@@ -117,6 +125,7 @@ NODE_METHODS = {
     """,
     "foreign_node": "read_member_model read_placement",
     "foreign_gateway": """
+        scan_watched_site
         search_site search_site_bulk ping_search await_retirement read_member_model read_placement
         submit_access_request read_own_access_request list_own_access_requests list_own_requesters
     """,

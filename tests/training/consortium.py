@@ -65,7 +65,7 @@ class LocalNode:
         return TrainingSettings(self.config.train, self.config.excluded_terms)
 
     async def collect_pairs(self, limit):
-        return self.sample.pairs[:limit]
+        return self.sample.pairs[:limit], self.sample.negative_pairs[:limit]
 
     async def collect_texts(self, limit):
         return self.sample.texts[:limit]

@@ -84,7 +84,7 @@ def patch_training(monkeypatch, values_by_site):
     monkeypatch.setattr(
         HashedEncoder,
         "train",
-        lambda self, pairs, seed: np.full_like(self.get_parameters(), values[pairs[0]]),
+        lambda self, pairs, *_: np.full_like(self.get_parameters(), values[pairs[0]]),
     )
     use_plain_averaging(monkeypatch)
 
@@ -187,7 +187,7 @@ async def test_round_without_pairs_and_documents_fails_with_both_reasons(tmp_pat
 
 @run_in_event_loop
 async def test_harmful_update_is_rejected(tmp_path, monkeypatch):
-    monkeypatch.setattr(HashedEncoder, "train", lambda self, pairs, seed: 0.5 - self.get_parameters())
+    monkeypatch.setattr(HashedEncoder, "train", lambda self, *_: 0.5 - self.get_parameters())
     use_plain_averaging(monkeypatch)
     async with start_consortium(tmp_path, 3) as consortium:
         assert "identifier_mrr fell" in (await consortium.run_round()).rejection_reason
@@ -195,7 +195,7 @@ async def test_harmful_update_is_rejected(tmp_path, monkeypatch):
 
 @run_in_event_loop
 async def test_candidate_that_equals_its_base_is_rejected_against_a_better_version(tmp_path, monkeypatch):
-    monkeypatch.setattr(HashedEncoder, "train", lambda self, pairs, seed: 0 * self.get_parameters())
+    monkeypatch.setattr(HashedEncoder, "train", lambda self, *_: 0 * self.get_parameters())
     async with start_consortium(tmp_path, 1) as consortium:
         consortium.nodes[0][0].sample = create_sample(0, 400)
         collapsed = consortium.models.add(
@@ -218,7 +218,7 @@ async def test_step_is_scaled_as_planned(tmp_path, monkeypatch):
 
 @run_in_event_loop
 async def test_step_of_extreme_updates_is_bounded(tmp_path, monkeypatch):
-    monkeypatch.setattr(HashedEncoder, "train", lambda self, pairs, seed: np.ones_like(self.get_parameters()))
+    monkeypatch.setattr(HashedEncoder, "train", lambda self, *_: np.ones_like(self.get_parameters()))
     async with start_consortium(tmp_path, 3) as consortium:
         candidate = load_encoder(consortium.models.get_path((await consortium.run_round()).sha256))
         step_norm = np.linalg.norm(candidate.get_parameters() - consortium.base.get_parameters())
@@ -372,7 +372,7 @@ async def test_round_of_three_sites_survives_the_loss_of_one_node(tmp_path, monk
 
 @run_in_event_loop
 async def test_sites_compare_the_identifier_probes_with_the_origin(tmp_path, monkeypatch):
-    monkeypatch.setattr(HashedEncoder, "train", lambda self, pairs, seed: 0.5 - self.get_parameters())
+    monkeypatch.setattr(HashedEncoder, "train", lambda self, *_: 0.5 - self.get_parameters())
     use_plain_averaging(monkeypatch)
     async with start_consortium(tmp_path, 3, lexical_weight=0) as consortium:
         outcome = await consortium.run_round(origin=consortium.base_manifest)

@@ -3,11 +3,12 @@ from types import SimpleNamespace
 from unittest.mock import AsyncMock, MagicMock
 
 from tenbridge.node.builds.samples import PAGE_SIZE, SiteSampler
+from tenbridge.protocol.documents import StoredPair
 from tenbridge.protocol.site import PairsRequest
 
 
 def test_pairs_of_private_documents_do_not_lengthen_an_event_loop_turn():
-    pairs = [(row.to_bytes(2), SimpleNamespace(query=str(row), document_id=row)) for row in range(1000)]
+    pairs = [(row.to_bytes(2), StoredPair(str(row), row)) for row in range(1000)]
     shards = MagicMock()
     replica = shards.get_replica.return_value = MagicMock(log=AsyncMock())
     replica.open_reader().read_documents = lambda rows: [SimpleNamespace(text="shared") for _ in rows]

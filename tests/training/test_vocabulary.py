@@ -171,9 +171,9 @@ async def test_vocabulary_sum_has_no_counts_and_other_cells_in_each_round(tmp_pa
 async def test_held_out_pairs_are_those_of_the_unfiltered_sample(tmp_path, monkeypatch):
     trained_pairs, train = [], HashedEncoder.train
 
-    def record_pairs(encoder, pairs, seed):
+    def record_pairs(encoder, pairs, *arguments):
         trained_pairs.extend(pairs)
-        return train(encoder, pairs, seed)
+        return train(encoder, pairs, *arguments)
 
     monkeypatch.setattr(HashedEncoder, "train", record_pairs)
     words = [f"{first}{second}" for first in COMMON_WORDS for second in COMMON_WORDS]

@@ -15,6 +15,7 @@ from tenbridge.cli import (
     cluster,
     documents,
     erasure,
+    feedback,
     load,
     models,
     policy,
@@ -27,6 +28,7 @@ from tenbridge.cli import (
     status,
     tokens,
     upgrade,
+    watches,
 )
 from tenbridge.cli.output import configure_stdout, print_diagnostic, print_text
 from tenbridge.errors import TenbridgeError
@@ -38,9 +40,10 @@ app = typer.Typer(
     pretty_exceptions_enable=False,
     rich_markup_mode=None,
 )
-for module in (load, search, documents, erasure, status, models, servers):
+for module in (load, search, feedback, documents, erasure, status, models, servers):
     app.add_typer(module.app)
 app.add_typer(access_requests.app, name="access")
+app.add_typer(watches.app, name="watch")
 app.add_typer(backup.app, name="backup")
 cluster.app.add_typer(backup.cluster_app)
 cluster.app.add_typer(replacement.cluster_app)

@@ -17,10 +17,12 @@ from tenbridge.client import (
     administration,
     backup,
     erasure,
+    feedback,
     listing,
     load_lookups,
     paging,
     upgrades,
+    watches,
 )
 from tenbridge.client.batching import (
     DEFAULT_BATCH_SIZE,
@@ -544,6 +546,11 @@ class Client(SyncDriver):
     review_access_request = create_sync_method(access_requests.review_access_request)
     approve_access_request = create_sync_method(access_requests.approve_access_request)
     decline_access_request = create_sync_method(access_requests.decline_access_request)
+    create_watch = create_sync_method(watches.create_watch)
+    list_watches = create_sync_method(watches.list_watches)
+    delete_watch = create_sync_method(watches.delete_watch)
+    list_watch_events = create_sync_method(watches.list_watch_events)
+    send_feedback = create_sync_method(feedback.send_feedback)
 
 
 class AsyncClient(AsyncDriver):
@@ -592,3 +599,8 @@ class AsyncClient(AsyncDriver):
     review_access_request = create_async_method(access_requests.review_access_request)
     approve_access_request = create_async_method(access_requests.approve_access_request)
     decline_access_request = create_async_method(access_requests.decline_access_request)
+    create_watch = create_async_method(watches.create_watch)
+    list_watches = create_async_method(watches.list_watches)
+    delete_watch = create_async_method(watches.delete_watch)
+    list_watch_events = create_async_method(watches.list_watch_events)
+    send_feedback = create_async_method(feedback.send_feedback)

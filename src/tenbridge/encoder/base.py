@@ -6,6 +6,7 @@ from typing import Protocol
 import numpy as np
 from numpy.typing import NDArray
 
+from tenbridge.encoder.contrastive import Pairs
 from tenbridge.encoder.head import Features, Head
 from tenbridge.encoder.lexical import LexicalModel
 from tenbridge.errors import InvalidRequestError
@@ -55,8 +56,8 @@ class Encoder(Protocol):
     def get_parameters(self) -> NDArray[np.float32]:
         """Return a flat copy of the trainable parameters."""
 
-    def train(self, pairs: Sequence[tuple[str, str]], seed: int) -> NDArray[np.float32]:
-        """Return the flat, clipped parameter update learned from (query, document text) pairs."""
+    def train(self, pairs: Pairs, seed: int, negative_pairs: Pairs = ()) -> NDArray[np.float32]:
+        """Return the flat, clipped parameter update learned from relevant and irrelevant pairs."""
 
     def compute_step(self, mean_update: NDArray[np.float32], contributor_count: int) -> NDArray[np.float32]:
         """Return what a round adds to the parameters. May overwrite `mean_update`."""

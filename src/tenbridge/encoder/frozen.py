@@ -7,6 +7,7 @@ from numpy.typing import NDArray
 
 from tenbridge.encoder.backbone import open_backbone
 from tenbridge.encoder.base import PRETRAINED_LEXICAL_WEIGHT, Encoder, InvalidModelError
+from tenbridge.encoder.contrastive import Pairs
 from tenbridge.encoder.head import Features, Head, create_initial_weights
 from tenbridge.encoder.lexical import LexicalModel
 from tenbridge.encoder.model_file import HEAD_TENSOR, INITIAL_HEAD_TENSOR, ModelFile, check_vector_size
@@ -49,16 +50,18 @@ class FrozenEncoder(Encoder):
     def get_parameters(self) -> NDArray[np.float32]:
         return self.head.weights.flatten()
 
-    def train(self, pairs: Sequence[tuple[str, str]], seed: int) -> NDArray[np.float32]:
+    def train(self, pairs: Pairs, seed: int, negative_pairs: Pairs = ()) -> NDArray[np.float32]:
         """`pairs` are redacted and stored features are not, so the backbone runs again."""
-        pairs = _limit_pairs(pairs, seed)
-        queries = list(dict.fromkeys(query for query, _ in pairs))
-        documents = list(dict.fromkeys(text for _, text in pairs))
+        texts: set[str] = set()
+        pairs, negative_pairs = _limit_pairs(pairs, seed, texts), _limit_pairs(negative_pairs, seed, texts)
+        queries = list(dict.fromkeys(query for query, _ in pairs + negative_pairs))
+        documents = list(dict.fromkeys(text for _, text in pairs + negative_pairs))
         return self.head.compute_update(
             pairs,
             dict(zip(queries, self._backbone.compute_query_features(queries), strict=True)),
             dict(zip(documents, self.compute_features(documents), strict=True)),
             seed,
+            negative_pairs,
         )
 
     def compute_step(self, mean_update: NDArray[np.float32], contributor_count: int) -> NDArray[np.float32]:
@@ -94,10 +97,9 @@ def freeze_transformer(model: ModelFile) -> ModelFile:
     ).replace_lexical_model(model.read_lexical_model() or LexicalModel(PRETRAINED_LEXICAL_WEIGHT))
 
 
-def _limit_pairs(pairs: Sequence[tuple[str, str]], seed: int) -> list[tuple[str, str]]:
-    """Return a random subset whose distinct texts have at most MAX_TRAINING_CHARACTERS."""
-    texts: set[str] = set()
-    character_count, selected_pairs = 0, []
+def _limit_pairs(pairs: Pairs, seed: int, texts: set[str]) -> list[tuple[str, str]]:
+    """Return a random subset, and add its texts to `texts`, which may have MAX_TRAINING_CHARACTERS."""
+    character_count, selected_pairs = sum(map(len, texts)), []
     for index in np.random.default_rng(seed).permutation(len(pairs)):
         added_count = sum(map(len, set(pairs[index]) - texts))
         if character_count + added_count <= MAX_TRAINING_CHARACTERS:

@@ -6,6 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from tenbridge.encoder.base import Encoder, InvalidModelError
+from tenbridge.encoder.contrastive import Pairs
 from tenbridge.encoder.features import encode_texts, extract_features, get_character_classes
 from tenbridge.encoder.hashed_training import compute_table_step, train_table
 from tenbridge.encoder.lexical import LexicalModel
@@ -74,8 +75,8 @@ class HashedEncoder(Encoder):
     def get_parameters(self) -> NDArray[np.float32]:
         return self._table.astype(np.float32).ravel()
 
-    def train(self, pairs: Sequence[tuple[str, str]], seed: int) -> NDArray[np.float32]:
-        return train_table(self._table, self._idf, pairs, seed)
+    def train(self, pairs: Pairs, seed: int, negative_pairs: Pairs = ()) -> NDArray[np.float32]:
+        return train_table(self._table, self._idf, pairs, seed, negative_pairs)
 
     def compute_step(self, mean_update: NDArray[np.float32], contributor_count: int) -> NDArray[np.float32]:
         return compute_table_step(self._table, mean_update, contributor_count)

@@ -4,13 +4,12 @@ journal/hashed-encoder-training.md has the measurements behind each constant.
 """
 
 import math
-from collections.abc import Sequence
 
 import numpy as np
 from numpy.typing import NDArray
 
 from tenbridge._native import features as native
-from tenbridge.encoder.contrastive import BATCH_SIZE, TrainingBatch, clip_update, iterate_batches
+from tenbridge.encoder.contrastive import BATCH_SIZE, Pairs, TrainingBatch, clip_update, iterate_batches
 from tenbridge.encoder.features import extract_features
 
 TEMPERATURE = 0.2
@@ -32,11 +31,11 @@ _CACHE_LINE_BYTES = 64
 
 
 def train_table(
-    table: NDArray[np.float16], idf: NDArray[np.float32], pairs: Sequence[tuple[str, str]], seed: int
+    table: NDArray[np.float16], idf: NDArray[np.float32], pairs: Pairs, seed: int, negative_pairs: Pairs = ()
 ) -> NDArray[np.float32]:
     """Return the flat, clipped update of `table` after one epoch."""
     trained_table = _copy_aligned(table)
-    for batch in iterate_batches(pairs, seed):
+    for batch in iterate_batches(pairs, seed, negative_pairs):
         apply_batch(trained_table, idf, batch)
     trained_table -= table
     return clip_update(trained_table.ravel(), MAX_UPDATE_NORM)
@@ -74,20 +73,22 @@ def apply_batch(table: NDArray[np.float32], idf: NDArray[np.float32], batch: Tra
     # A text without features gets a zero vector and no gradient.
     norms[norms == 0] = np.inf
     vectors = sums / norms
-    gradients = _compute_vector_gradients(vectors, batch.mask)
+    gradients = _compute_vector_gradients(vectors, batch)
     gradients -= np.sum(gradients * vectors, axis=1, keepdims=True) * vectors
     gradients *= -LEARNING_RATE / norms
     native.add_sparse_product(offsets, buckets, weights, table, gradients, dimension, True)
 
 
-def _compute_vector_gradients(vectors: NDArray[np.float32], mask: NDArray[np.bool_]) -> NDArray[np.float32]:
-    queries, documents = np.split(vectors, 2)
+def _compute_vector_gradients(vectors: NDArray[np.float32], batch: TrainingBatch) -> NDArray[np.float32]:
+    """For a query without a positive, the baseline is the imaginary positive."""
+    queries, documents = np.split(vectors, [len(batch.queries)])
     # Scores are at most 1, so the exponentials cannot overflow. That of the baseline score is 1.
     odds = np.exp((queries @ documents.T - BASELINE_SCORE) / TEMPERATURE)
-    odds[mask] = 0
+    odds[batch.mask] = 0
     probabilities = odds / (odds.sum(axis=1, keepdims=True) + 1)
+    probabilities[np.diag_indices(batch.positive_count)] -= 1
     # The divisor is constant: the mean over a batch of a few pairs would make each pair's step overshoot.
-    score_gradients = (probabilities - np.eye(len(queries), dtype=np.float32)) / (TEMPERATURE * BATCH_SIZE)
+    score_gradients = probabilities / (TEMPERATURE * BATCH_SIZE)
     return np.concatenate([score_gradients @ documents, score_gradients.T @ queries], dtype=np.float32)
 
 

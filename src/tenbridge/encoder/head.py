@@ -1,13 +1,13 @@
 """The trainable part of a model with a frozen backbone: one matrix from int8 features to vectors."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from tenbridge.encoder.contrastive import clip_update, iterate_batches
+from tenbridge.encoder.contrastive import IMAGINARY_POSITIVE_SCORE, Pairs, clip_update, iterate_batches
 
 MAX_DIMENSION = 256
 LEARNING_RATE = 0.3
@@ -34,22 +34,25 @@ class Head:
 
     def compute_update(
         self,
-        pairs: Sequence[tuple[str, str]],
+        pairs: Pairs,
         query_features: Mapping[str, Features],
         document_features: Mapping[str, Features],
         seed: int,
+        negative_pairs: Pairs = (),
     ) -> Matrix:
         """Return the flat, clipped change of the weights in one epoch of SGD."""
         weights, generator = self.weights.copy(), np.random.default_rng(seed)
         known_pairs, texts = set(pairs), list(document_features)
-        for batch in iterate_batches(pairs, seed):
+        for batch in iterate_batches(pairs, seed, negative_pairs):
             negatives = generator.choice(len(texts), min(RANDOM_NEGATIVE_COUNT, len(texts)), replace=False)
             documents = batch.documents + [texts[index] for index in negatives]
             mask = np.array([[(query, text) in known_pairs for text in documents] for query in batch.queries])
-            np.fill_diagonal(mask, False)
+            mask[batch.positive_count :] = True
+            mask[:, : len(batch.documents)] = batch.mask
             features = [query_features[query] for query in batch.queries]
             features += [document_features[text] for text in documents]
-            weights -= LEARNING_RATE * compute_gradient(weights, normalize_rows(np.array(features)), mask)
+            matrix = normalize_rows(np.array(features))
+            weights -= LEARNING_RATE * compute_gradient(weights, matrix, mask, batch.positive_count)
         return clip_update((weights - self.weights).ravel(), MAX_UPDATE_NORM)
 
     def compute_step(self, mean_update: Matrix) -> Matrix:
@@ -57,10 +60,12 @@ class Head:
         return np.asarray(mean_update + DECAY_TO_INITIAL * distance, np.float32)
 
 
-def compute_gradient(weights: Matrix, features: Matrix, mask: NDArray[np.bool_]) -> Matrix:
+def compute_gradient(
+    weights: Matrix, features: Matrix, mask: NDArray[np.bool_], positive_count: int
+) -> Matrix:
     """Return the gradient of the mean softmax loss. `features` has the queries, and then the documents.
 
-    Document i is the positive of query i. `mask` is true at the (query, document) pairs to leave out.
+    `mask` and `positive_count` are as in `TrainingBatch`.
     """
     query_count = len(mask)
     outputs = features @ weights
@@ -68,8 +73,11 @@ def compute_gradient(weights: Matrix, features: Matrix, mask: NDArray[np.bool_])
     vectors = outputs / norms
     queries, documents = vectors[:query_count], vectors[query_count:]
     odds = np.where(mask, 0, np.exp(queries @ documents.T / TEMPERATURE))
-    errors = odds / odds.sum(axis=1, keepdims=True) - np.eye(*mask.shape, dtype=np.float32)
-    gradients = np.vstack([errors @ documents, errors.T @ queries]) / (TEMPERATURE * query_count)
+    totals = odds.sum(axis=1, keepdims=True)
+    totals[positive_count:] += np.exp(IMAGINARY_POSITIVE_SCORE / TEMPERATURE)
+    errors = odds / totals
+    errors[np.diag_indices(positive_count)] -= 1
+    gradients = np.vstack([errors @ documents, errors.T @ queries]) / (TEMPERATURE * positive_count)
     gradients -= vectors * (gradients * vectors).sum(axis=1, keepdims=True)
     return np.asarray(features.T @ (gradients / norms), np.float32)
 

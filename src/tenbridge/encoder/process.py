@@ -26,6 +26,7 @@ from numpy.typing import NDArray
 from tenbridge.cpu_time import read_cpu_seconds
 from tenbridge.encoder import process_protocol as protocol
 from tenbridge.encoder.base import Encoder, InvalidModelError
+from tenbridge.encoder.contrastive import Pairs
 from tenbridge.encoder.head import Features
 from tenbridge.encoder.model_file import map_model_file
 from tenbridge.encoder.process_protocol import pack_array, pack_texts, receive_frame, send_message
@@ -175,10 +176,12 @@ class ProcessEncoder(Encoder):
     def get_parameters(self) -> NDArray[np.float32]:
         return np.frombuffer(self._send_request(protocol.GetParameters()), np.float32)
 
-    def train(self, pairs: Sequence[tuple[str, str]], seed: int) -> NDArray[np.float32]:
+    def train(self, pairs: Pairs, seed: int, negative_pairs: Pairs = ()) -> NDArray[np.float32]:
+        positive_count, pairs = len(pairs), [*pairs, *negative_pairs]
         queries, documents = pack_texts(query for query, _ in pairs), pack_texts(text for _, text in pairs)
         content = self._send_request(
-            protocol.Train(queries, documents, seed), [text for pair in pairs for text in pair]
+            protocol.Train(queries, documents, seed, positive_count),
+            [text for pair in pairs for text in pair],
         )
         return np.frombuffer(content, np.float32)
 

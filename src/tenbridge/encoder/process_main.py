@@ -34,9 +34,9 @@ def _execute_request(encoder: Encoder, request: protocol.Request) -> bytes:
             return pack_array(encoder.compute_features(unpack_texts(texts)), np.int8)
         case protocol.GetParameters():
             return pack_array(encoder.get_parameters(), np.float32)
-        case protocol.Train(queries, documents, seed):
+        case protocol.Train(queries, documents, seed, positive_count):
             pairs = list(zip(unpack_texts(queries), unpack_texts(documents), strict=True))
-            return pack_array(encoder.train(pairs, seed), np.float32)
+            return pack_array(encoder.train(pairs[:positive_count], seed, pairs[positive_count:]), np.float32)
         case protocol.ComputeStep(mean_update, contributor_count):
             update = np.frombuffer(mean_update, np.float32).copy()
             return pack_array(encoder.compute_step(update, contributor_count), np.float32)

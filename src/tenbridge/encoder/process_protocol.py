@@ -36,9 +36,12 @@ class GetParameters(Message, frozen=True):
 
 
 class Train(Message, frozen=True):
+    """The pairs from `positive_count` on are negative."""
+
     queries: list[bytes]
     documents: list[bytes]
     seed: int
+    positive_count: int
 
 
 class ComputeStep(Message, frozen=True):

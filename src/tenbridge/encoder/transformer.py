@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 from transformers import AutoConfig, AutoModel, PreTrainedConfig
 
 from tenbridge.encoder.base import PRETRAINED_LEXICAL_WEIGHT, Encoder, InvalidModelError
-from tenbridge.encoder.contrastive import clip_update, iterate_batches
+from tenbridge.encoder.contrastive import IMAGINARY_POSITIVE_SCORE, Pairs, clip_update, iterate_batches
 from tenbridge.encoder.head import normalize_rows
 from tenbridge.encoder.lexical import LexicalModel
 from tenbridge.encoder.model_file import ModelFile, check_vector_size
@@ -68,16 +68,19 @@ class TransformerEncoder(Encoder):
     def get_parameters(self) -> NDArray[np.float32]:
         return _flatten_parameters(self._network)
 
-    def train(self, pairs: Sequence[tuple[str, str]], seed: int) -> NDArray[np.float32]:
+    def train(self, pairs: Pairs, seed: int, negative_pairs: Pairs = ()) -> NDArray[np.float32]:
         # The copy stays in evaluation mode: dropout would draw from a generator shared by all threads.
         network = copy.deepcopy(self._network)
         optimizer = torch.optim.Adam(network.parameters(), lr=LEARNING_RATE)
-        for batch in iterate_batches(pairs, seed):
+        for batch in iterate_batches(pairs, seed, negative_pairs):
             queries = self._compute_vectors(network, batch.queries, self._options.query_prefix)
             documents = self._compute_vectors(network, batch.documents, self._options.document_prefix)
             mask = torch.from_numpy(batch.mask).to(self._device)
             logits = (queries @ documents.T / TEMPERATURE).masked_fill(mask, -torch.inf)
-            loss = -logits.log_softmax(dim=1).diagonal().mean()
+            count = batch.positive_count
+            lone_scores = logits[count:].logsumexp(dim=1) - IMAGINARY_POSITIVE_SCORE / TEMPERATURE
+            loss = -logits[:count].log_softmax(dim=1).diagonal().mean()
+            loss = loss + torch.nn.functional.softplus(lone_scores).sum() / count
             optimizer.zero_grad()
             loss.backward()
             optimizer.step()

@@ -21,11 +21,13 @@ from tenbridge.gateway.routes.backup import BackupRoutes
 from tenbridge.gateway.routes.console import ConsoleRoutes
 from tenbridge.gateway.routes.documents import DocumentRoutes
 from tenbridge.gateway.routes.erasure import ErasureRoute
+from tenbridge.gateway.routes.feedback import FeedbackRoute
 from tenbridge.gateway.routes.load_lookups import LoadLookupRoutes
 from tenbridge.gateway.routes.restore import RestoreRoutes
 from tenbridge.gateway.routes.search import SearchRoute
 from tenbridge.gateway.routes.status import StatusRoutes
 from tenbridge.gateway.routes.upgrade import UpgradeRoutes
+from tenbridge.gateway.routes.watches import WatchRoutes
 from tenbridge.gateway.search.engine import SearchEngine
 from tenbridge.gateway.search.metrics import SearchMetrics
 from tenbridge.gateway.search.term_policy import TermPolicy
@@ -90,6 +92,8 @@ class GatewayProcess(ABC):
             *DocumentRoutes(site, consortium.settings.lease_duration_s, large_budget).list_routes(),
             *LoadLookupRoutes(site, pseudonym_key).list_routes(),
             *AccessRequestRoutes(network, audit, versions).list_routes(),
+            *WatchRoutes(network, auditor).list_routes(),
+            *FeedbackRoute(site, auditor).list_routes(),
             *ErasureRoute(site, audit).list_routes(),
             *UpgradeRoutes(site, self.read_figures).list_routes(),
             *BackupRoutes(site).list_routes(),

@@ -50,6 +50,8 @@ from tenbridge.node.state.shards import LocalShards
 from tenbridge.node.state.sharing import SharingService
 from tenbridge.node.state.versions import VersionSlots
 from tenbridge.node.status import StatusService
+from tenbridge.node.watches.registry import WatchRegistry
+from tenbridge.node.watches.scans import WatchScanService
 from tenbridge.node.worker.client import WorkerClient
 from tenbridge.operations.metrics import ProcessMonitor
 from tenbridge.operations.reloading import Reloader
@@ -163,6 +165,8 @@ async def _run_services(
     SearchService(network, consortium, shards, control, policy, audit, budget)
     ForeignAccessService(network, audit)
     ShardAccessService(network, shards, loss_guard)
+    WatchRegistry(network, shards)
+    WatchScanService(network, shards, policy, audit)
     monitor = ProcessMonitor(directory, level_file, network, reloader, audit)
     network.register(READ_AUDIT, lambda _, query: audit.read_chunk(query))
     training_policy = TrainingPolicy(network, reloader.config, shards, tasks)

@@ -28,8 +28,9 @@ Section = Literal["documents", "pairs", "tombstones", "state"]
 SECTIONS: tuple[Section, ...] = get_args(Section)
 CONTROL_KEY, POSITION_KEY = b"mcontrol", b"mposition"
 RESULT_PREFIX = b"k"
+WATCH_PREFIX = b"W"
 # The keys of `state` that a restore into a running site reads.
-RESTORED_STATE_PREFIXES = (CONTROL_KEY, RESULT_PREFIX)
+RESTORED_STATE_PREFIXES = (CONTROL_KEY, RESULT_PREFIX, WATCH_PREFIX)
 
 # The index and term of a log entry.
 LogPosition = tuple[int, int]

@@ -59,10 +59,15 @@ class TrainingPair(Struct, frozen=True, array_like=True, gc=False):
 
 
 class StoredPair(TrainingPair, frozen=True):
-    """Identifies the text and row that the pair was saved for. Those of earlier releases have neither."""
+    """Identifies the text and row that the pair was saved for. Those of earlier releases have neither.
+
+    `log_index` is that of the last put that overwrote the text. Only feedback saves a pair as not relevant.
+    """
 
     text_hash: bytes = b""
     row: int = 0
+    log_index: int = 0
+    is_relevant: bool = True
 
 
 class PutRequest(Struct, frozen=True):
@@ -167,6 +172,13 @@ class AddPairsReply(Struct, frozen=True):
     unknown_indexes: list[int]
 
 
+class FeedbackRequest(Struct, frozen=True):
+    shard: int
+    key: bytes
+    pair: TrainingPair
+    is_relevant: bool
+
+
 class GetRequest(Struct, frozen=True):
     """With `requires_open_site`, a site that is closed after a loss of data refuses the request."""
 
@@ -204,6 +216,7 @@ LIST_CASE_DOCUMENTS = Method(
     "list_case_documents", CaseListRequest, CaseListReply, Caller.OWN_GATEWAY, bulk=True
 )
 ADD_TRAINING_PAIRS = Method("add_pairs", AddPairsRequest, AddPairsReply, Caller.OWN_GATEWAY, bulk=True)
+ADD_FEEDBACK = Method("add_feedback", FeedbackRequest, AddPairsReply, Caller.OWN_GATEWAY)
 FIND_CHUNK_IDS = Method("find_chunk_ids", LookupRequest, list[str], Caller.OWN_GATEWAY, bulk=True)
 FIND_PADDED_IDS = Method("find_padded_ids", LookupRequest, list[str], Caller.OWN_GATEWAY, bulk=True)
 READ_DOCUMENTS = Method("read_documents", LookupRequest, ReadReply, Caller.OWN_GATEWAY, bulk=True)

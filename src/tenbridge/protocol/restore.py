@@ -108,6 +108,7 @@ class ImportRequest(Struct, frozen=True):
     pairs: list[StoredPair] = []
     deleted_digests: list[bytes] = []
     idempotency_keys: list[bytes] = []
+    watch_entries: list[tuple[bytes, bytes]] = []
 
 
 class RelinkRequest(Struct, frozen=True):

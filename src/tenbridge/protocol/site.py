@@ -59,6 +59,7 @@ class PairsReply(Struct, frozen=True):
 
     pairs: list[tuple[str, str]]
     next_key: bytes | None
+    negative_pairs: list[tuple[str, str]] = []
 
 
 class TextsRequest(Struct, frozen=True):

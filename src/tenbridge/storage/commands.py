@@ -20,6 +20,7 @@ from tenbridge.protocol.versions import (
     StoreModelRequest,
     WitnessRepair,
 )
+from tenbridge.protocol.watches import LaneUpdate, StoredWatch, WatchDeletionRequest
 
 
 class BaseCommand(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
@@ -53,10 +54,11 @@ class PutKeepingFlagsCommand(PutCommand, tag=16):
 class PutRecordsCommand(PutKeepingFlagsCommand, tag=61):
     """`ids` are all chunks of distinct records. Each record gets one flag, and loses its surplus chunks.
 
-    Yields None, and saves nothing, once `cancellation_key` is applied.
+    Yields None, and saves nothing, once `cancellation_key` is applied. `time_ms` is the leader's time.
     """
 
     cancellation_key: bytes | None = None
+    time_ms: int = 0
 
 
 class StoreFeaturesCommand(BaseCommand, tag=17):
@@ -99,6 +101,7 @@ class RelinkChunksCommand(BaseCommand, tag=66):
 class AddPairsCommand(BaseCommand, tag=3):
     key: bytes
     pairs: list[TrainingPair]
+    is_relevant: bool = True
 
 
 class AdvanceKeyEpochCommand(BaseCommand, tag=4):
@@ -320,6 +323,7 @@ class ImportEntriesCommand(BaseCommand, tag=72):
     pairs: list[StoredPair] = []
     deleted_digests: list[bytes] = []
     idempotency_keys: list[bytes] = []
+    watch_entries: list[tuple[bytes, bytes]] = []
 
 
 class RestorePolicyCommand(BaseCommand, tag=73):
@@ -346,6 +350,34 @@ class RaiseFeatureLevelCommand(BaseCommand, tag=120):
 
     level: int
 
+
+class AddWatchCommand(BaseCommand, tag=130):
+    watch: StoredWatch
+
+
+class DeleteWatchCommand(BaseCommand, tag=131):
+    request: WatchDeletionRequest
+
+
+class StartPollerCommand(BaseCommand, tag=132):
+    gateway: str
+    session_id: str
+
+
+class UpdateLaneCommand(BaseCommand, tag=133):
+    """`time` is the leader's, in seconds since the epoch."""
+
+    update: LaneUpdate
+    time: float
+
+
+class AcknowledgeEventsCommand(BaseCommand, tag=134):
+    sequence: int
+
+
+WatchCommand = (
+    AddWatchCommand | DeleteWatchCommand | StartPollerCommand | UpdateLaneCommand | AcknowledgeEventsCommand
+)
 
 Command = (
     PutCommand
@@ -392,6 +424,7 @@ Command = (
     | ImportEntriesCommand
     | RestorePolicyCommand
     | SetPlacementCommand
+    | WatchCommand
     | RaiseFeatureLevelCommand
     | AdoptSharingRulesCommand
 )

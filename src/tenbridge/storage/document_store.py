@@ -15,10 +15,11 @@ from typing import Any, TypeVar, cast
 from weakref import WeakSet
 
 import msgspec
-from msgspec.structs import asdict, replace
+from msgspec.structs import replace
 from rocksdict import Rdict, WriteBatch
 
 from tenbridge.errors import ConfigurationError, CorruptionError
+from tenbridge.limits import MAX_ENTRY_ITEMS
 from tenbridge.protocol.backup import PLAIN_TOMBSTONE_PREFIX, POSITION_KEY, RESULT_PREFIX
 from tenbridge.protocol.data_loss import EntryId
 from tenbridge.protocol.documents import Document, StoredPair, TrainingPair, decode_document, hash_document_id
@@ -55,7 +56,7 @@ _IDS = b"c"  # first row of a put -> ids of its rows, empty once erased
 _FEATURES = b"f"  # backbone id, live row -> int8 features of its text
 _RESULT = RESULT_PREFIX  # key epoch, idempotency key -> result, or {epoch of the write: result}
 _VALUE = b"m"  # name -> small value
-_OUTDATED_PAIR = b"o"  # hash of id, hash of query, hash of an overwritten text -> _OutdatedPair
+_OUTDATED_PAIR = b"o"  # hash of id, hash of query, hash of an overwritten text -> StoredPair
 _PAIR = b"p"  # hash of id, hash of query -> StoredPair
 _REMOVED_PAIRS = b"q"  # hash of an id whose pairs without a text hash a put has removed -> nothing
 _RECORD = b"r"  # live row -> Document
@@ -68,16 +69,9 @@ _DEAD_ROWS = b"x"  # log index -> rows that the entry removed
 _REVISIONS_PER_GENERATION = 100_000
 
 
-class _OutdatedPair(StoredPair, frozen=True):
-    """`log_index` is that of the put that overwrote the pair's text."""
-
-    log_index: int = 0
-
-
 _pack_number = struct.Struct(">Q").pack
 _encode = msgspec.msgpack.Encoder().encode
 _decode_pair = msgspec.msgpack.Decoder(StoredPair).decode
-_decode_outdated_pair = msgspec.msgpack.Decoder(_OutdatedPair).decode
 
 
 def _hash_key(key: bytes) -> bytes:
@@ -381,7 +375,7 @@ class DocumentStore:
                 new_key = _get_pair_key(pair)
                 if pair.text_hash not in (b"", text_hash):
                     new_key = _OUTDATED_PAIR + new_key[1:] + pair.text_hash
-                    pair = _OutdatedPair(**asdict(pair), log_index=self.applied_index + 1)
+                    pair = replace(pair, log_index=self.applied_index + 1)
                 if new_key != key:
                     self._batch.delete(key)
                     self._write_pair(new_key, pair)
@@ -389,7 +383,7 @@ class DocumentStore:
     def has_outdated_pairs(self, log_index: int) -> bool:
         """Return whether a pair has been outdated since `log_index` or earlier. Blocks. Thread-safe."""
         values = self.scan_entries(_OUTDATED_PAIR)
-        return any(_decode_outdated_pair(value).log_index <= log_index for value in values)
+        return any(_decode_pair(value).log_index <= log_index for value in values)
 
     def erase_outdated_pairs(self, log_index: int, start_key: bytes) -> bytes | None:
         """Remove one page of the pairs that `has_outdated_pairs` finds, and return the next page's key."""
@@ -397,7 +391,7 @@ class DocumentStore:
             islice(scan_prefix(self._database, _OUTDATED_PAIR, start_key), PAIRS_PER_ERASURE_PAGE + 1)
         )
         next_key = entries.pop()[0] if len(entries) > PAIRS_PER_ERASURE_PAGE else None
-        if keys := [key for key, value in entries if _decode_outdated_pair(value).log_index <= log_index]:
+        if keys := [key for key, value in entries if _decode_pair(value).log_index <= log_index]:
             self.record_removal()
         for key in keys:
             self._batch.delete(_OUTDATED_PAIR + key)
@@ -422,17 +416,19 @@ class DocumentStore:
                 if not pair.text_hash:
                     self._batch.put(_REMOVED_PAIRS + _hash_key(document_id), b"")
 
-    def add_pairs(self, pairs: Sequence[TrainingPair]) -> list[int]:
+    def add_pairs(self, pairs: Sequence[TrainingPair], is_relevant: bool = True) -> list[int]:
         """Return the indexes of the pairs whose document does not exist.
 
-        A `StoredPair`, which comes from a backup, is skipped if its document now has another text.
+        A `StoredPair`, which comes from a backup, has its own `is_relevant`. It is skipped if its document
+        now has another text.
         """
         unknown_indexes, read_text_hash = [], cache(self._read_text_hash)
         for index, pair in enumerate(pairs):
             if (row := self.find_row(pair.document_id)) is None:
                 unknown_indexes.append(index)
             elif not (isinstance(pair, StoredPair) and self._is_pair_outdated(pair, read_text_hash(row))):
-                stored_pair = StoredPair(pair.query, pair.document_id, read_text_hash(row), row)
+                label = pair.is_relevant if isinstance(pair, StoredPair) else is_relevant
+                stored_pair = StoredPair(pair.query, pair.document_id, read_text_hash(row), row, 0, label)
                 self._write_pair(_get_pair_key(pair), stored_pair)
         return unknown_indexes
 
@@ -479,7 +475,7 @@ class DocumentStore:
         rows = zip(ids, self._table.find_live_rows(ids), strict=True)
         return {each for each, row in rows if row is not None and not self.shared_rows.is_live(row)}
 
-    def scan_pairs(self, start_key: bytes) -> Iterator[tuple[bytes, TrainingPair]]:
+    def scan_pairs(self, start_key: bytes) -> Iterator[tuple[bytes, StoredPair]]:
         """Keys are hashes, so any key range is a uniform sample of documents."""
         return ((key, _decode_pair(value)) for key, value in scan_prefix(self._database, _PAIR, start_key))
 
@@ -566,6 +562,19 @@ class DocumentStore:
 
     def scan_entries(self, prefix: bytes) -> Iterator[bytes]:
         return (value for _, value in scan_prefix(self._database, prefix))
+
+    def scan_items(self, prefix: bytes, start: bytes = b"") -> Iterator[tuple[bytes, bytes]]:
+        """Yield the entries from `prefix + start` on, with their keys' remainders. Thread-safe."""
+        return scan_prefix(self._database, prefix, start)
+
+    def delete_entries(self, prefix: bytes) -> None:
+        """Every read pays for each range deletion until the next flush, so few keys are deleted singly."""
+        keys = [key for key, _ in islice(self.scan_items(prefix), MAX_ENTRY_ITEMS + 1)]
+        if len(keys) > MAX_ENTRY_ITEMS:
+            self._batch.delete_range(prefix, prefix + b"\xff")
+        else:
+            for key in keys:
+                self._batch.delete(prefix + key)
 
     def write_entry(self, key: bytes, value: bytes | None) -> None:
         """None deletes the entry."""

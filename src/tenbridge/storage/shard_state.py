@@ -70,6 +70,7 @@ from tenbridge.storage.commands import (
     StartTermCommand,
     StoreFeaturesCommand,
     StoreManifestCommand,
+    WatchCommand,
     decode_command,
 )
 from tenbridge.storage.database import DatabaseDirectory, translate_errors
@@ -82,6 +83,8 @@ from tenbridge.storage.records import admit_command, list_whole_records, prepare
 from tenbridge.storage.row_table import RowTable
 from tenbridge.storage.shard_recovery import ShardRecovery
 from tenbridge.storage.term_history import TermHistory
+from tenbridge.storage.watches import WatchStore
+from tenbridge.storage.write_times import record_write_time
 
 logger = logging.getLogger(__name__)
 
@@ -216,6 +219,8 @@ class ShardState:
                 result = self._apply_once(command)
             elif isinstance(command, AddAccessRequestCommand | DecideAccessRequestCommand):
                 result = self.access_requests.apply_command(command)
+            elif isinstance(command, WatchCommand):
+                result = self.watches.apply_command(command, term)
             elif isinstance(command, ImportEntriesCommand):
                 result = self._import_entries(command)
             elif isinstance(command, DiscardRowsCommand):
@@ -310,6 +315,7 @@ class ShardState:
             self.access_requests = AccessRequestStore(
                 self.store, partial(_match_share_filter, self.control, self._match_metadata)
             )
+            self.watches = WatchStore(self.store)
             self.term_history = TermHistory(self.store)
             self.recovery = ShardRecovery(self.store, self.term_history, self.access_requests)
         self.applied_index, self.applied_term = self.store.applied_index, self.store.applied_term
@@ -368,6 +374,7 @@ class ShardState:
             if command.private_indexes:
                 self.hidden_records.add_ids(command.ids[index] for index in command.private_indexes)
             if isinstance(command, PutRecordsCommand):
+                record_write_time(self.store, self.store.rows.row_count, command.time_ms)
                 prepare_put(self.store, self.control.key_epoch, command, bool(surplus_ids))
             if surplus_ids:
                 self._delete_documents(surplus_ids)
@@ -399,7 +406,7 @@ class ShardState:
         elif isinstance(command, AdminCommand):
             result = msgspec.msgpack.encode(self.control.access.apply_action(command.action))
         else:
-            result = self.store.add_pairs(command.pairs)
+            result = self.store.add_pairs(command.pairs, command.is_relevant)
         self.store.write_result(self.control.key_epoch, command.key, result)
         return result
 
@@ -476,6 +483,7 @@ class ShardState:
         for digest in command.deleted_digests:
             self.store.write_tombstone(digest, b"")
         self._restore_keys(command.idempotency_keys)
+        self.watches.import_entries(command.backup_id, command.watch_entries)
         return True
 
     def _delete_documents(self, ids: list[bytes]) -> None:

@@ -83,8 +83,7 @@ class RowMatcher:
 
     def select_candidates(self) -> Steps[Snapshots]:
         """Return the rows that have the selection's keys. `verify_terms` decides its phrases and names."""
-        ranges = [*_encode_terms(self.selection.phrases), *self.selection.clauses]
-        rows = yield from self._narrow_rows(self._snapshots, ranges)
+        rows = yield from self._narrow_rows(self._snapshots, list_required_ranges(self.selection))
         self._eligible_rows = rows = yield from self._remove_excluded_words(rows)
         if self.subjects is not None:
             rows = yield from self.subjects.select_candidates(rows)
@@ -226,6 +225,11 @@ class RowMatcher:
             document = release_document(document, self._released_fields)
         values = _join_values(_decode_metadata(document.metadata).values())
         return contains_phrases(values, [select_single_values(term)])
+
+
+def list_required_ranges(selection: Selection) -> list[bytes]:
+    """Return sets of key ranges. A match has a key in each set."""
+    return [*_encode_terms(selection.phrases), *selection.clauses]
 
 
 def is_narrowing_due(candidates: Snapshots, rejection_count: int, match_count: int, limit: int) -> bool:

@@ -18,7 +18,7 @@ from tenbridge.protocol.training import AbstentionReason, EvaluationReport, SumK
 from tenbridge.training.evaluation import evaluate_candidate
 from tenbridge.training.masking import Mask, apply_masks
 from tenbridge.training.payload import Payload, PayloadLayout
-from tenbridge.training.samples import SiteSample, split_pairs
+from tenbridge.training.samples import SiteSample, select_negative_pairs, split_pairs
 from tenbridge.training.statistics import count_statistics, create_layouts
 from tenbridge.training.vocabulary import Vocabulary, select_words
 from tenbridge.training.vocabulary_sum import create_vocabulary_layout, mark_words
@@ -106,9 +106,12 @@ def get_masked_payload_path(directory: Path, kind: SumKind) -> Path:
 def write_sample(directory: Path, sample: SiteSample) -> None:
     """Writes one page per line, so that the calling node's thread releases the GIL between pages."""
     with (directory / _SAMPLE_FILE).open("wb") as file:
-        for start in range(0, max(len(sample.pairs), len(sample.texts)), _SAMPLE_PAGE_SIZE):
+        for start in range(
+            0, max(len(sample.pairs), len(sample.texts), len(sample.negative_pairs)), _SAMPLE_PAGE_SIZE
+        ):
             page = slice(start, start + _SAMPLE_PAGE_SIZE)
-            file.write(msgspec.json.encode(SiteSample(sample.pairs[page], sample.texts[page])) + b"\n")
+            part = SiteSample(sample.pairs[page], sample.texts[page], sample.negative_pairs[page])
+            file.write(msgspec.json.encode(part) + b"\n")
 
 
 def write_shared_cells(directory: Path, shared_cells: bytes) -> None:
@@ -180,9 +183,12 @@ def _write_update(
     # The split precedes the filter: it hashes the text, and must not change with the vocabulary.
     if not (training_pairs := split_pairs(sample.pairs, by_query=job.splits_by_query)[0]):
         return {SumKind.WEIGHTS: "no training pairs"}
-    if vocabulary is not None and not (training_pairs := vocabulary.filter_pairs(training_pairs)):
+    negative_pairs = select_negative_pairs(sample, training_pairs)
+    if vocabulary is not None:
+        training_pairs, negative_pairs = map(vocabulary.filter_pairs, (training_pairs, negative_pairs))
+    if not training_pairs:
         return {SumKind.WEIGHTS: "no pairs with shared words"}
-    if not np.isfinite(update := encoder.train(training_pairs, job.seed)).all():
+    if not np.isfinite(update := encoder.train(training_pairs, job.seed, negative_pairs)).all():
         return {SumKind.WEIGHTS: "non-finite update"}
     _write_payload(job, encoder, SumKind.WEIGHTS, update, np.empty(0, np.uint32))
     return {}
@@ -234,5 +240,7 @@ def _get_payload_path(directory: Path, kind: SumKind) -> Path:
 def _read_sample(directory: Path) -> SiteSample:
     pages = msgspec.json.Decoder(SiteSample).decode_lines((directory / _SAMPLE_FILE).read_bytes())
     return SiteSample(
-        [pair for page in pages for pair in page.pairs], [text for page in pages for text in page.texts]
+        [pair for page in pages for pair in page.pairs],
+        [text for page in pages for text in page.texts],
+        [pair for page in pages for pair in page.negative_pairs],
     )

@@ -21,10 +21,14 @@ _MAX_HELD_OUT_SHARE = 0.1
 
 
 class SiteSample(Struct, frozen=True):
-    """`texts` are documents for the statistics and the identifier probes."""
+    """`texts` are documents for the statistics and the identifier probes.
+
+    In `negative_pairs`, an analyst has marked the document as not relevant.
+    """
 
     pairs: list[Pair]
     texts: list[str]
+    negative_pairs: list[Pair] = []
 
     def remove_identifiers(self, excluded_terms: Sequence[str]) -> "SiteSample":
         """Pairs and texts that consist of identifiers alone are left out."""
@@ -34,11 +38,19 @@ class SiteSample(Struct, frozen=True):
             remainder = identifier_filter.remove_identifiers(text)
             return remainder[:-_DISCARDED_CHARACTER_COUNT] if len(text) == MAX_TEXT_CHARACTERS else remainder
 
-        filtered = {text: filter_text(text) for text in set(self.texts).union(*self.pairs)}
-        pairs = [(filtered[query], filtered[document]) for query, document in self.pairs]
-        return SiteSample(
-            [pair for pair in pairs if all(pair)], [filtered[text] for text in self.texts if filtered[text]]
-        )
+        filtered = {
+            text: filter_text(text) for text in set(self.texts).union(*self.pairs, *self.negative_pairs)
+        }
+
+        def filter_pairs(pairs: list[Pair]) -> list[Pair]:
+            return [
+                (filtered[query], filtered[text])
+                for query, text in pairs
+                if filtered[query] and filtered[text]
+            ]
+
+        texts = [filtered[text] for text in self.texts if filtered[text]]
+        return SiteSample(filter_pairs(self.pairs), texts, filter_pairs(self.negative_pairs))
 
 
 def split_pairs(pairs: Sequence[Pair], *, by_query: bool = False) -> tuple[list[Pair], list[Pair]]:
@@ -66,6 +78,12 @@ def split_pairs(pairs: Sequence[Pair], *, by_query: bool = False) -> tuple[list[
         [pair for pair in pairs if pair[0] not in queries and pair[1] not in documents],
         [pair for pair in pairs if pair[0] in queries and pair[1] in documents],
     )
+
+
+def select_negative_pairs(sample: SiteSample, training_pairs: Sequence[Pair]) -> list[Pair]:
+    """Return the negative pairs that have no query or document which `split_pairs` has held out."""
+    held_out_texts = set().union(*sample.pairs).difference(*training_pairs)
+    return [pair for pair in sample.negative_pairs if held_out_texts.isdisjoint(pair)]
 
 
 def _select_held_out_texts(hashes: dict[str, int]) -> set[str]:

@@ -20,7 +20,7 @@ _TOKEN = re.compile("\1[\1\3\4]*|[\2\U00020000-\U0003ffff][\3\4]*")
 def select_words(sample: SiteSample) -> list[str]:
     """Return the MAX_SITE_WORDS words that occur in the most distinct texts and queries of `sample`."""
     counts: Counter[str] = Counter()
-    for text in dict.fromkeys(chain(sample.texts, *sample.pairs)):
+    for text in dict.fromkeys(chain(sample.texts, *sample.pairs, *sample.negative_pairs)):
         words = dict.fromkeys(text[start:stop] for start, stop in _locate_words(text))
         counts.update(dict.fromkeys(map(normalize_text, words), 1))
     return [word for word, _ in counts.most_common(MAX_SITE_WORDS)]

@@ -14,6 +14,11 @@ const RESPONSE_MEMBERS = [
   [/^GET v1\/access-(requests|inbox)\?/, ["requests", "next_cursor", "missing_sites"]],
   [/^GET v1\/access-inbox\//, ["request", "document"]],
   [/^(GET|POST) v1\/access-(requests|inbox)/, ["request_id", "requester_site", "state"]],
+  [/^GET v1\/watches$/, ["watches"]],
+  [/^(POST|DELETE) v1\/watches/, ["watch_id"]],
+  [/^GET v1\/watch-events\?/, ["events", "next_cursor"]],
+  [/^GET v1\/documents\//, ["id", "text"]],
+  [/^POST v1\/feedback$/, ["id", "relevant"]],
 ];
 const PROBLEM_MEMBERS = ["type", "title", "status", "code", "detail"];
 
@@ -26,12 +31,11 @@ export class ApiError extends Error {
 }
 
 /**
- * Send a GET, or a POST when there is a `body`. A refused token also dispatches "unauthenticated".
+ * Send a GET by default, or a POST when there is a `body`. A refused token also dispatches "unauthenticated".
  * A response that arrives after a sign-out is discarded, and the call fails.
  */
-export async function callApi(path, { body, headers } = {}) {
+export async function callApi(path, { body, headers, method = body ? "POST" : "GET" } = {}) {
   const [token, sessionId] = [getToken(), getSessionId()];
-  const method = body ? "POST" : "GET";
   const [, members] = RESPONSE_MEMBERS.find(([pattern]) => pattern.test(`${method} ${path}`));
   let response, text;
   try {

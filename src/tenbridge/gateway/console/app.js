@@ -16,10 +16,12 @@ import { createInboxPage } from "./inbox.js";
 import { createRequestsPage } from "./requests.js";
 import { createSearchPage } from "./search.js";
 import { clearToken, endSession, getSessionId, getToken, setToken } from "./session.js";
+import { createWatchesPage } from "./watches.js";
 
 // The gateway enforces the roles. Here they only select the pages that are offered.
 const PAGES = [
   { hash: "#search", title: "Search", role: "analyst", create: createSearchPage, keepsState: true },
+  { hash: "#watches", title: "Watches", role: "analyst", create: createWatchesPage },
   { hash: "#requests", title: "My requests", role: "analyst", create: createRequestsPage },
   { hash: "#inbox", title: "Inbox", role: "approver", create: createInboxPage },
   { hash: "#consortium", title: "Consortium", create: createConsortiumPage },

@@ -31,8 +31,10 @@ export function formatFinish(remainingSeconds) {
   return `in ${formatDuration(remainingSeconds)} (${time})`;
 }
 
+export const describeMissingReason = (reason) => MISSING_REASONS[reason] ?? reason;
+
 export function createMissingList(missingSites) {
   const createItem = ({ site, reason }) =>
-    createText("li", createText("b", site), ` ${MISSING_REASONS[reason] ?? reason}`);
+    createText("li", createText("b", site), ` ${describeMissingReason(reason)}`);
   return createText("ul.missing", missingSites.map(createItem));
 }

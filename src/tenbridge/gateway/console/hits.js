@@ -2,19 +2,20 @@
 
 import { createAccessActions } from "./access-action.js";
 import { createBadge, createButton, createMetadata, createText, setChildren } from "./dom.js";
+import { createFeedbackControl } from "./feedback.js";
 
 const PREVIEW_LENGTH = 420;
 
 /** `nameIdentifiers(hit)` is given if the hits hold an identifier, and returns its text or an element. */
-export function createHitList(hits, identity, ranking, nameIdentifiers) {
+export function createHitList(hits, query, identity, ranking, nameIdentifiers) {
   const createAction = createAccessActions();
   return createText(
     "ol.card.list",
-    hits.map((hit) => createHit(hit, identity, ranking, nameIdentifiers, createAction)),
+    hits.map((hit) => createHit(hit, query, identity, ranking, nameIdentifiers, createAction)),
   );
 }
 
-function createHit(hit, identity, ranking, nameIdentifiers, createAction) {
+function createHit(hit, query, identity, ranking, nameIdentifiers, createAction) {
   const isOwn = hit.site === identity.site;
   const holding = nameIdentifiers && ["Holds ", nameIdentifiers(hit), " in its text or in a field. "];
   const names = Object.entries(hit.matched_names ?? {}).map(([name, kind]) => `Name: ${name} (${kind})`).join(", ");
@@ -33,6 +34,7 @@ function createHit(hit, identity, ranking, nameIdentifiers, createAction) {
       createText("p.muted.matches", holding, names, hasMatches && describeMatches(hit.matched_terms)),
     isOwn && createPreview(hit.text ?? ""),
     createMetadata(hit.metadata),
+    isOwn && createFeedbackControl(query, hit),
   );
 }
 

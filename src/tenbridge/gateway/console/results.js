@@ -83,7 +83,7 @@ const createSection = (title, ...children) =>
 
 const createHitsOrAbsence = (hits, response, request, identity, nameIdentifiers) =>
   hits.length
-    ? createHitList(hits, identity, response.ranking, nameIdentifiers)
+    ? createHitList(hits, request.query, identity, response.ranking, nameIdentifiers)
     : createText("p.card.empty", describeAbsence(response, request));
 
 function describeUnsearchedSites(response) {

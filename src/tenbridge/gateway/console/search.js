@@ -5,6 +5,7 @@ import { createButton, createElement, createField, createMultilineInput, createT
 import { createFilterControls } from "./filters.js";
 import { createPagingControls } from "./paging.js";
 import { createCoverage, createFailure, createResults } from "./results.js";
+import { createWatchControl } from "./watches.js";
 
 // A person prefers a complete answer to a fast one.
 const SEARCH_TIMEOUT_MS = 5_000;
@@ -86,7 +87,7 @@ export function createSearchPage(identity) {
       const onRestart = () => runSearch(body, filterNotices);
       const paging = response.hits.length > 0 && createPagingControls(body, response, { onResponse, onRestart });
       onResponse(response);
-      setChildren(results, retry, hits, paging);
+      setChildren(results, retry, createWatchControl(body, response), hits, paging);
     } catch (error) {
       if (ownNumber === searchNumber) setChildren(summary, createFailure(error));
     }

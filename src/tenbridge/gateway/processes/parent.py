@@ -27,6 +27,8 @@ from tenbridge.gateway.processes.pool import (
     compute_process_count,
 )
 from tenbridge.gateway.site_id import SiteIdWitness
+from tenbridge.gateway.watches.poller import WatchPoller
+from tenbridge.gateway.watches.webhook import WebhookSender
 from tenbridge.gateway.witnesses import PolicyWitness, PositionWitness
 from tenbridge.gateway.writes.bodies import LARGE_BUDGET_BYTES, ByteBudget
 from tenbridge.operations.metrics import ProcessMonitor
@@ -73,6 +75,8 @@ class ParentGateway(GatewayProcess):
         start_software_reports(self.site, level_file, self.tasks)
         for witness_type in (SiteIdWitness, PositionWitness):
             witness_type(config.data_directory, self.site, self.tasks)
+        webhook = WebhookSender(config.webhook, self.site, self.registry, self.tasks)
+        WatchPoller(self.network, self.versions, webhook, self.tasks)
         self._policy_witness = PolicyWitness(config.data_directory, self.site, self.tasks)
 
     async def save_policy_copy(self) -> None:

@@ -36,6 +36,7 @@ from tenbridge.protocol.restore import (
 )
 from tenbridge.storage.document_store import parse_idempotency_key
 from tenbridge.storage.shard_state import ControlState
+from tenbridge.storage.watches import select_watch_entries
 from tenbridge.transport.network import SiteClient
 from tenbridge.web.json import create_json_response, decode_json
 from tenbridge.web.routes import Route, annotate_request, read_body
@@ -201,6 +202,7 @@ class RestoreRoutes:
                 )
             case "state":
                 await self._import_keys(reference, content)
+                await self._import_watches(reference, content)
                 if content.shard == 0 and (control := dict(content.entries).get(backup.CONTROL_KEY)):
                     await self._site.call_leader(
                         0, RESTORE_POLICY, _parse_policy(control), BULK_WRITE_TIMEOUT_S
@@ -221,6 +223,12 @@ class RestoreRoutes:
                 content.shard, reference, idempotency_keys=keys[start : start + KEYS_PER_ENTRY]
             )
             await self._site.call_leader(content.shard, IMPORT_ENTRIES, request, BULK_WRITE_TIMEOUT_S)
+
+    async def _import_watches(self, reference: BackupReference, content: ShardEntries) -> None:
+        entries = await asyncio.to_thread(select_watch_entries, content.entries)
+        for start in range(0, len(entries), KEYS_PER_ENTRY):
+            request = ImportRequest(0, reference, watch_entries=entries[start : start + KEYS_PER_ENTRY])
+            await self._site.call_leader(0, IMPORT_ENTRIES, request, BULK_WRITE_TIMEOUT_S)
 
     async def _import_entries(
         self,

@@ -11,10 +11,11 @@ from tenbridge.background_budget import TaskPacer
 from tenbridge.index.bitmaps import get_bits
 from tenbridge.node.state.data_loss import DataLossGuard
 from tenbridge.node.state.shards import LocalShards, ShardReplica
+from tenbridge.protocol.documents import StoredPair
 from tenbridge.protocol.method import Identity
 from tenbridge.protocol.site import SAMPLE_PAIRS, SAMPLE_TEXTS, PairsReply, PairsRequest, TextsRequest
 from tenbridge.storage.rows import RowSnapshot
-from tenbridge.training.samples import MAX_TEXT_CHARACTERS
+from tenbridge.training.samples import MAX_TEXT_CHARACTERS, Pair
 from tenbridge.transport.network import Network
 
 # The pairs of one page are listed in one event-loop turn.
@@ -53,23 +54,34 @@ class SiteSampler:
         network.register(SAMPLE_PAIRS, self._read_pair_page)
         network.register(SAMPLE_TEXTS, self._read_text_page)
 
-    async def collect_pairs(self, limit: int) -> list[tuple[str, str]]:
-        """Return up to `limit` random (query, document text) pairs, an equal share from each shard."""
+    async def collect_pairs(self, limit: int) -> tuple[list[Pair], list[Pair]]:
+        """Return up to `limit` random relevant pairs, an equal share from each shard, and the negative pairs
+        of the same documents. A shard's sample also ends at its share of `limit` negative pairs.
+        """
         shard_count = self._site.entry.shard_count
-        pairs: list[tuple[str, str]] = []
+        pairs: list[Pair] = []
+        negative_pairs: list[Pair] = []
         for shard in range(shard_count):
             stop_count = len(pairs) + (limit - len(pairs)) // (shard_count - shard)
+            negative_stop_count = limit * (shard + 1) // shard_count
             split_key = secrets.token_bytes(8)
             for start_key, stop_key in ((split_key, _END_KEY), (b"", split_key)):
                 next_key: bytes | None = start_key
-                while next_key is not None and len(pairs) < stop_count:
+                while (
+                    next_key is not None
+                    and len(pairs) < stop_count
+                    and len(negative_pairs) < negative_stop_count
+                ):
                     request = PairsRequest(shard, next_key, stop_key, stop_count - len(pairs))
                     reply = await self._site.call_any(SAMPLE_PAIRS, request, PAGE_TIMEOUT_S, shard)
                     pairs += reply.pairs
+                    negative_pairs += reply.negative_pairs
                     next_key = reply.next_key
-                    byte_count = sum(len(query) + len(text) for query, text in reply.pairs)
+                    byte_count = sum(
+                        len(query) + len(text) for query, text in reply.pairs + reply.negative_pairs
+                    )
                     await self._pacer.pace_step(byte_count, len(reply.pairs) / limit)
-        return pairs
+        return pairs, negative_pairs
 
     async def collect_texts(self, limit: int) -> list[str]:
         """Return up to `limit` random document texts, an equal share from each shard."""
@@ -109,7 +121,7 @@ class SiteSampler:
         await replica.log.confirm_read()
         await self._loss_guard.require_open_site(replica)
         store = replica.state.store
-        queries: list[str] = []
+        stored_pairs: list[StoredPair] = []
         rows: list[int] = []
         next_key = None
         for scanned_count, (key, pair) in enumerate(store.scan_pairs(request.start_key)):
@@ -119,9 +131,12 @@ class SiteSampler:
                 next_key = key
                 break
             if (row := store.find_row(pair.document_id)) is not None and store.shared_rows.is_live(row):
-                queries.append(pair.query)
+                stored_pairs.append(pair)
                 rows.append(row)
-        return PairsReply(list(zip(queries, await _read_texts(replica, rows), strict=True)), next_key)
+        reply = PairsReply([], next_key, [])
+        for pair, text in zip(stored_pairs, await _read_texts(replica, rows), strict=True):
+            (reply.pairs if pair.is_relevant else reply.negative_pairs).append((pair.query, text))
+        return reply
 
     async def _read_text_page(self, caller: Identity, request: TextsRequest) -> list[str]:
         replica = self._shards.get_replica(request.shard)

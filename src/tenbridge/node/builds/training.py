@@ -257,8 +257,8 @@ class TrainingService:
         settings = await self._training_policy.read_settings()
         if not settings.train:
             return None
-        pairs = await self._sampler.collect_pairs(MAX_SAMPLE_PAIRS)
-        sample = SiteSample(pairs, await self._sampler.collect_texts(MAX_SAMPLE_TEXTS))
+        pairs, negative_pairs = await self._sampler.collect_pairs(MAX_SAMPLE_PAIRS)
+        sample = SiteSample(pairs, await self._sampler.collect_texts(MAX_SAMPLE_TEXTS), negative_pairs)
         await asyncio.to_thread(jobs.write_sample, active.directory, sample)
         return settings.excluded_terms
 

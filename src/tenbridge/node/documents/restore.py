@@ -118,6 +118,7 @@ class RestoreService:
                 pairs=request.pairs,
                 deleted_digests=request.deleted_digests,
                 idempotency_keys=request.idempotency_keys,
+                watch_entries=request.watch_entries,
             )
             if documents:
                 await self._revived_chunks.link_imported_chunks(each.id for each in documents)

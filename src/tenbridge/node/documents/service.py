@@ -2,6 +2,7 @@
 
 import asyncio
 import hashlib
+import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AsyncExitStack, contextmanager
@@ -25,6 +26,7 @@ from tenbridge.node.state.shards import LocalShards, ShardReplica
 from tenbridge.node.state.sharing import update_sharing_rules
 from tenbridge.node.state.versions import VersionSlots
 from tenbridge.protocol.documents import (
+    ADD_FEEDBACK,
     ADD_TRAINING_PAIRS,
     DELETE_DOCUMENTS,
     GET_DOCUMENT,
@@ -34,6 +36,7 @@ from tenbridge.protocol.documents import (
     DeleteReply,
     DeleteRequest,
     Document,
+    FeedbackRequest,
     GetReply,
     GetRequest,
     PutReply,
@@ -116,6 +119,7 @@ class DocumentService:
         network.register(PUT_DOCUMENTS, self._put_documents)
         network.register(DELETE_DOCUMENTS, self._delete_documents)
         network.register(ADD_TRAINING_PAIRS, self._add_pairs)
+        network.register(ADD_FEEDBACK, self._add_feedback)
         network.register(GET_DOCUMENT, self._get_document)
         tasks.run_periodically(self._advance_key_epochs, KEY_EPOCH_S / 60, "expire idempotency keys")
 
@@ -187,6 +191,7 @@ class DocumentService:
             request.if_exists,
             removes_pairs=True,
             cancellation_key=request.cancellation_key,
+            time_ms=time.time_ns() // 1_000_000,
         )
 
     async def embed_documents(self, replica: ShardReplica, texts: list[str]) -> _Embeddings:
@@ -229,6 +234,11 @@ class DocumentService:
 
     async def _add_pairs(self, caller: Identity, request: AddPairsRequest) -> AddPairsReply:
         command = AddPairsCommand(request.key, request.pairs)
+        result = await self._shards.get_replica(request.shard).commit_command(command)
+        return AddPairsReply(_require_result(result))
+
+    async def _add_feedback(self, caller: Identity, request: FeedbackRequest) -> AddPairsReply:
+        command = AddPairsCommand(request.key, [request.pair], request.is_relevant)
         result = await self._shards.get_replica(request.shard).commit_command(command)
         return AddPairsReply(_require_result(result))
 

@@ -98,9 +98,11 @@ class PolicyService:
 
     def admit_queries(self, site: str, request: SiteRequest) -> int:
         """Return how many queries of the other member `site` are served, and charge its quota."""
-        policy = self._shards.policy
-        query_count, quota = _count_permitted_queries(policy, site, request), policy.get_quota(site)
-        if quota is None or not query_count:
+        return self.charge_quota(site, _count_permitted_queries(self._shards.policy, site, request))
+
+    def charge_quota(self, site: str, query_count: int) -> int:
+        """Return how many of the queries fit into the member's quota."""
+        if (quota := self._shards.policy.get_quota(site)) is None or not query_count:
             return query_count
         return self._quotas.admit_queries(site, query_count, quota, read_clock())
 

@@ -1,0 +1,143 @@
+"""The routes by which an analyst keeps watches and reads their events."""
+
+import asyncio
+import hashlib
+import reprlib
+from functools import partial
+
+import msgspec
+from aiohttp import web
+from msgspec.structs import replace
+
+from tenbridge.audit.origins import SearchAuditor
+from tenbridge.errors import InvalidRequestError
+from tenbridge.gateway.watches.queries import encode_query
+from tenbridge.gateway.watches.status import describe_watches
+from tenbridge.gateway.writes.bodies import WriteAdmission
+from tenbridge.limits import MAX_ID_BYTES, MAX_QUERY_BYTES
+from tenbridge.protocol import watches as methods
+from tenbridge.protocol.document_limits import check_size
+from tenbridge.protocol.watch_api import (
+    EventQuery,
+    NewWatch,
+    Watch,
+    WatchDeletion,
+    WatchEvent,
+    WatchEventPage,
+    WatchList,
+)
+from tenbridge.protocol.watches import (
+    EventPageQuery,
+    StoredWatch,
+    WatchDeletionRequest,
+    WatchPage,
+    WatchPageQuery,
+)
+from tenbridge.terms.filters import list_conditions, read_site_filter
+from tenbridge.transport.network import Network
+from tenbridge.web.json import create_json_response, decode_json, decode_query
+from tenbridge.web.routes import Route, annotate_request, get_request_id, get_token
+
+CALL_TIMEOUT_S = 10.0
+MAX_BODY_BYTES = 64 * 1024
+
+
+class WatchRoutes:
+    def __init__(self, network: Network, auditor: SearchAuditor) -> None:
+        self._network = network
+        self._site = network.get_site(network.identity.site)
+        self._auditor = auditor
+        self._admission = WriteAdmission()
+
+    def list_routes(self) -> list[Route]:
+        route = partial(Route, roles=("analyst",))
+        write_route = partial(route, accepts_idempotency_key=True)
+        return [
+            write_route(
+                "POST",
+                "/v1/watches",
+                self._create_watch,
+                "Get an event for each document that starts to match a search",
+                request_type=NewWatch,
+                response_type=Watch,
+                status=201,
+            ),
+            route("GET", "/v1/watches", self._list_watches, "List your watches", response_type=WatchList),
+            write_route(
+                "DELETE",
+                "/v1/watches/{watch_id}",
+                self._delete_watch,
+                "Delete your watch",
+                response_type=WatchDeletion,
+            ),
+            route(
+                "GET",
+                "/v1/watch-events",
+                self._list_events,
+                "List the events of your watches",
+                query_type=EventQuery,
+                response_type=WatchEventPage,
+            ),
+        ]
+
+    async def _create_watch(self, request: web.Request) -> web.Response:
+        async with self._admission.read_request(request, request.path, MAX_BODY_BYTES) as write:
+            search = decode_json(write.body, NewWatch).search
+        check_size("search.query", search.query, MAX_QUERY_BYTES)
+        owner, sites = get_token(request).name, read_site_filter(search)
+        if unknown_sites := sorted((sites or frozenset()) - set(self._list_sites())):
+            raise InvalidRequestError(
+                f"filter.site names {reprlib.repr(unknown_sites)}, which are no members"
+            )
+        watch = StoredWatch(
+            watch_id=hashlib.blake2b(write.digest + owner.encode(), digest_size=16).hexdigest(),
+            owner=owner,
+            # The search is listed as it was sent, also with fields that have their default.
+            search=bytes(decode_json(write.body, dict[str, msgspec.Raw])["search"]),
+            origin=self._auditor.create_origin(get_request_id(request), owner, search.purpose),
+            sites=sites,
+            filter_fields=frozenset(name for name, _ in list_conditions(search)),
+        )
+        annotate_request(
+            request, watch_id=watch.watch_id, **self._auditor.describe_query(watch.origin, search.query)
+        )
+        watch = replace(watch, query_bytes=len(await asyncio.to_thread(encode_query, watch)))
+        page = await self._site.call_leader(0, methods.ADD_WATCH, watch, CALL_TIMEOUT_S)
+        return create_json_response(describe_watches(page, self._list_sites())[0], status=201)
+
+    async def _list_watches(self, request: web.Request) -> web.Response:
+        watches: list[msgspec.Raw] = []
+        start_number: int | None = 0
+        while start_number is not None:
+            query = WatchPageQuery(get_token(request).name, start_number)
+            page = await self._site.call_leader(0, methods.LIST_WATCHES, query, CALL_TIMEOUT_S)
+            watches += await asyncio.to_thread(_encode_watches, page, self._list_sites())
+            start_number = page.next_number
+        return create_json_response({"watches": watches})
+
+    async def _delete_watch(self, request: web.Request) -> web.Response:
+        watch_id = request.match_info["watch_id"][:MAX_ID_BYTES].encode(errors="replace").decode()
+        async with self._admission.read_request(request, "/v1/watches", MAX_BODY_BYTES) as write:
+            deletion = WatchDeletionRequest(watch_id, get_token(request).name, write.digest)
+        await self._site.call_leader(0, methods.DELETE_WATCH, deletion, CALL_TIMEOUT_S)
+        return create_json_response(WatchDeletion(watch_id))
+
+    async def _list_events(self, request: web.Request) -> web.Response:
+        query = decode_query(request, EventQuery)
+        sequence = int(query.cursor or 0)
+        page_query = EventPageQuery(get_token(request).name, sequence, query.limit + 1)
+        found = await self._site.call_leader(0, methods.LIST_WATCH_EVENTS, page_query, CALL_TIMEOUT_S)
+        page = found[: query.limit]
+        events = [
+            WatchEvent(each.event_id, each.watch_id, each.site, each.id, each.detected_at) for _, each in page
+        ]
+        annotate_request(request, event_count=len(events))
+        next_cursor = str(page[-1][0] if page else sequence)
+        return create_json_response(WatchEventPage(events, next_cursor, len(found) > query.limit))
+
+    def _list_sites(self) -> list[str]:
+        return [site.name for site in self._network.consortium.sites]
+
+
+def _encode_watches(page: WatchPage, sites: list[str]) -> list[msgspec.Raw]:
+    return [msgspec.Raw(msgspec.json.encode(watch)) for watch in describe_watches(page, sites)]

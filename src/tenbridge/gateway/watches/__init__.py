@@ -1,0 +1,1 @@
+"""What a gateway does for its site's watches: it polls the members, and calls the webhook."""

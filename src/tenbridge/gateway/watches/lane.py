@@ -1,0 +1,310 @@
+"""Polls one site for one lane of watches.
+
+A new watch first gets its *baseline*: the records that already match it. It then joins the lane, whose
+position is not ahead of that baseline. So each row is scanned for the baseline, by a poll, or by both.
+"""
+
+import asyncio
+import hashlib
+import logging
+import math
+from collections import defaultdict
+from collections.abc import Awaitable, Callable, Collection
+from contextlib import suppress
+from dataclasses import dataclass, field
+from functools import partial
+from itertools import takewhile
+from typing import NamedTuple, get_args
+
+import msgspec
+from msgspec.structs import replace
+
+from tenbridge.clock import read_clock
+from tenbridge.errors import (
+    OverloadedError,
+    PermissionDeniedError,
+    TenbridgeError,
+    UnavailableError,
+    UnsupportedMethodError,
+)
+from tenbridge.gateway.search.versions import VersionTracker
+from tenbridge.limits import MAX_ENTRY_BYTES, MAX_ENTRY_ITEMS
+from tenbridge.protocol.api import MissingReason
+from tenbridge.protocol.watch_api import DelayReason
+from tenbridge.protocol.watches import (
+    CLOCK_MARGIN_S,
+    MAX_BASELINE_MATCHES,
+    SCAN_SITE,
+    UPDATE_LANE,
+    WATCHES_PER_PAGE,
+    LaneProgress,
+    LaneReport,
+    LaneUpdate,
+    PagedReply,
+    QueryPages,
+    SiteScan,
+    SiteScanRequest,
+    StoredWatch,
+    call_with_pages,
+    hash_record,
+)
+from tenbridge.transport.network import Network
+
+logger = logging.getLogger(__name__)
+
+CALL_TIMEOUT_S = 10.0
+# Replaces it while no node of the site is connected, so that an outage shows soon.
+CONNECT_TIMEOUT_S = 1.5
+# Each site then receives about four polls a second, whatever the size of the consortium.
+POLL_INTERVAL_S_PER_MEMBER = 0.25
+MIN_POLL_INTERVAL_S, MAX_POLL_INTERVAL_S = 1.0, 15.0
+# A new poller repeats the scans since the last commit.
+POSITION_COMMIT_INTERVAL_S = 30.0
+
+_REASONS_BY_CODE: dict[str, DelayReason] = {reason: reason for reason in get_args(MissingReason)} | {
+    PermissionDeniedError.code: "refused",
+    UnsupportedMethodError.code: "incompatible",
+    OverloadedError.code: "overloaded",
+}
+
+
+class CompiledWatch(NamedTuple):
+    stored: StoredWatch
+    query: msgspec.Raw
+    digest: bytes
+
+
+# By digest, a function that encodes the page. All lanes share the queries, so none keeps an encoded copy.
+_Pages = dict[bytes, Callable[[], bytes]]
+
+
+@dataclass
+class PollerContext:
+    """`leader_offset_s` converts `read_clock` to the time of the leader of shard 0."""
+
+    network: Network
+    versions: VersionTracker
+    session_id: str
+    on_failure_change: Callable[[], None]
+    leader_offset_s: float = 0.0
+
+
+@dataclass
+class _Baseline:
+    """A scan in progress. `lane_position` is the lane's at its start."""
+
+    watches: dict[int, CompiledWatch]
+    page: _Pages
+    lane_position: bytes | None
+    position: bytes = b""
+    is_complete: bool = False
+    digests: defaultdict[int, set[bytes]] = field(default_factory=lambda: defaultdict(set))
+    broad_numbers: set[int] = field(default_factory=set)
+    new_matches: list[tuple[int, str]] = field(default_factory=list)
+
+
+def compute_poll_interval(member_count: int) -> float:
+    return min(max(POLL_INTERVAL_S_PER_MEMBER * member_count, MIN_POLL_INTERVAL_S), MAX_POLL_INTERVAL_S)
+
+
+def _create_page(watches: Collection[CompiledWatch]) -> _Pages:
+    digest = hashlib.sha256(b"".join([watch.digest for watch in watches])).digest()
+    return {digest: partial(msgspec.msgpack.encode, [watch.query for watch in watches])}
+
+
+class LanePoller:
+    def __init__(self, context: PollerContext, progress: LaneProgress) -> None:
+        self.report = LaneReport(progress.lane, progress.checked_at)
+        self._context = context
+        self._progress = progress
+        self._pending: dict[int, CompiledWatch] = {}
+        # The watches that have joined, by page index and number, and the unchanged pages.
+        self._joined: dict[int, dict[int, CompiledWatch]] = {}
+        self._pages: dict[int, _Pages] = {}
+        self._baseline: _Baseline | None = None
+        # Converts `read_clock` to a time that the site's clock has passed. None until the site has answered.
+        self._site_offset_s: float | None = None
+        self._commit_time = self._poll_time = self._baseline_time = -math.inf
+        self._has_new_watch = asyncio.Event()
+
+    def add_watch(self, watch: CompiledWatch) -> None:
+        """Numbers must ascend."""
+        number = watch.stored.number
+        if number >= self._progress.next_number:
+            self._pending[number] = watch
+            self._has_new_watch.set()
+        elif number not in self._progress.broad_numbers:
+            self._joined.setdefault(number // WATCHES_PER_PAGE, {})[number] = watch
+            self._pages.pop(number // WATCHES_PER_PAGE, None)
+
+    def remove_watch(self, number: int) -> None:
+        self._pending.pop(number, None)
+        if number in self._progress.broad_numbers:
+            self._progress = replace(self._progress, broad_numbers=self._progress.broad_numbers - {number})
+        index = number // WATCHES_PER_PAGE
+        if self._joined.get(index, {}).pop(number, None):
+            self._pages.pop(index, None)
+            if not self._joined[index]:
+                del self._joined[index]
+
+    async def run(self) -> None:
+        """Alternate between baselines and polls, so that neither delays the other for long."""
+        while True:
+            self._has_new_watch.clear()
+            if (self._pending or self._baseline) and read_clock() >= self._baseline_time:
+                failure = await self._run_step(self._advance_baseline)
+                self._baseline_time = read_clock() + self._get_interval() if failure else -math.inf
+                self._report_failures(self.report.failure if failure or self._joined else None, failure)
+            if self._joined and read_clock() >= self._poll_time:
+                if failure := await self._run_step(self._poll_site):
+                    self._poll_time = read_clock() + self._get_interval()
+                self._report_failures(failure, self.report.baseline_failure if self._pending else None)
+            due_time = min(
+                self._baseline_time if self._pending or self._baseline else math.inf,
+                self._poll_time if self._joined else math.inf,
+            )
+            if (delay_s := due_time - read_clock()) > 0:
+                with suppress(TimeoutError):
+                    async with asyncio.timeout(None if delay_s == math.inf else delay_s):
+                        await self._has_new_watch.wait()
+
+    async def _run_step(self, step: Callable[[], Awaitable[None]]) -> DelayReason | None:
+        try:
+            await step()
+        except TenbridgeError as error:
+            logger.debug("polling site=%s failed: %s", self.report.lane.site, error)
+            self._site_offset_s = None
+            return _REASONS_BY_CODE.get(error.code, "incomplete")
+        return None
+
+    def _report_failures(self, failure: DelayReason | None, baseline_failure: DelayReason | None) -> None:
+        if (failure, baseline_failure) != (self.report.failure, self.report.baseline_failure):
+            self.report = replace(self.report, failure=failure, baseline_failure=baseline_failure)
+            self._context.on_failure_change()
+
+    def _get_interval(self) -> float:
+        return compute_poll_interval(len(self._context.network.consortium.sites))
+
+    async def _poll_site(self) -> None:
+        start_time = read_clock()
+        contents: _Pages = {}
+        for index, watches in self._joined.items():
+            if index not in self._pages:
+                self._pages[index] = _create_page(watches.values())
+            contents |= self._pages[index]
+        scan = await self._scan_site(contents, self._progress.position)
+        await self._commit_matches([(match.number, match.document_id) for match in scan.matches])
+        self._progress = replace(self._progress, position=scan.position)
+        if scan.is_complete:
+            self._record_check(start_time)
+            self._poll_time = start_time + self._get_interval()
+        if read_clock() >= self._commit_time + POSITION_COMMIT_INTERVAL_S:
+            await self._commit_update(self._progress)
+            self._commit_time = read_clock()
+
+    async def _advance_baseline(self) -> None:
+        """Scan one step. The first needs the site's time."""
+        site_offset_s = self._site_offset_s
+        if site_offset_s is None:
+            site_offset_s = (await self._scan_site({}, b"")).time - read_clock()
+        if (baseline := self._baseline) is None or not (baseline.position or baseline.is_complete):
+            stop_number = next(iter(self._pending), 0) + WATCHES_PER_PAGE
+            if not (watches := dict(takewhile(lambda item: item[0] < stop_number, self._pending.items()))):
+                self._baseline = None
+                return
+            lane_position = self._progress.position if self._joined else None
+            baseline = self._baseline = _Baseline(watches, _create_page(watches.values()), lane_position)
+        if not baseline.is_complete:
+            offset_s = site_offset_s - self._context.leader_offset_s - CLOCK_MARGIN_S
+            site = self.report.lane.site
+            start_times_ms = {
+                number: max(
+                    0,
+                    round((watch.stored.created_at + watch.stored.get_baseline_wait(site) + offset_s) * 1000),
+                )
+                for number, watch in baseline.watches.items()
+                if number not in baseline.broad_numbers
+            }
+            scan = await self._scan_site(baseline.page, baseline.position, start_times_ms)
+            _extend_baseline(baseline, scan, list(start_times_ms))
+        if baseline.is_complete:
+            await self._join_lane(baseline)
+            self._baseline = None
+
+    async def _join_lane(self, baseline: _Baseline) -> None:
+        """Polls may have passed the baseline's rows meanwhile, so the lane returns to `lane_position`."""
+        position = baseline.position if baseline.lane_position is None else baseline.lane_position
+        await self._commit_matches(baseline.new_matches)
+        baselines: dict[int, bytes] = {}
+        for number, digests in baseline.digests.items():
+            if sum(map(len, baselines.values())) >= MAX_ENTRY_BYTES // 2:
+                await self._commit_update(self._progress, baselines=baselines)
+                baselines = {}
+            baselines[number] = b"".join(sorted(digests))
+        progress = replace(
+            self._progress,
+            position=position,
+            next_number=max(baseline.watches) + 1,
+            broad_numbers=self._progress.broad_numbers | baseline.broad_numbers,
+        )
+        await self._commit_update(progress, baselines=baselines)
+        self._progress = progress
+        for number in baseline.watches:
+            if watch := self._pending.pop(number, None):
+                self.add_watch(watch)
+
+    def _record_check(self, start_time: float) -> None:
+        checked_at = start_time + self._context.leader_offset_s
+        self._progress = replace(self._progress, checked_at=checked_at)
+        self.report = replace(self.report, checked_at=checked_at)
+
+    async def _scan_site(
+        self, contents: _Pages, position: bytes, start_times_ms: dict[int, int] | None = None
+    ) -> SiteScan:
+        name, record = self.report.lane.site, self._context.versions.record
+        if record is None:
+            raise UnavailableError("the gateway has not yet received a rollout record")
+        site, min_revision = self._context.network.get_site(name), record.get_closure_revision(name)
+
+        async def call_site(pages: QueryPages) -> PagedReply[SiteScan]:
+            request = SiteScanRequest(pages, position, start_times_ms, min_revision)
+            is_connected = any(peer.is_connected for peer in site.serving_peers)
+            return await site.call_any(
+                SCAN_SITE, request, CALL_TIMEOUT_S if is_connected else CONNECT_TIMEOUT_S
+            )
+
+        scan = await call_with_pages(call_site, contents)
+        self._site_offset_s = scan.time - read_clock()
+        self.report = replace(self.report, released_fields=scan.released_fields)
+        return scan
+
+    async def _commit_matches(self, matches: list[tuple[int, str]]) -> None:
+        for start in range(0, len(matches), MAX_ENTRY_ITEMS):
+            await self._commit_update(self._progress, matches=matches[start : start + MAX_ENTRY_ITEMS])
+
+    async def _commit_update(
+        self,
+        progress: LaneProgress,
+        matches: list[tuple[int, str]] | None = None,
+        baselines: dict[int, bytes] | None = None,
+    ) -> None:
+        network = self._context.network
+        update = LaneUpdate(self._context.session_id, progress, matches or [], baselines or {})
+        await network.get_site(network.identity.site).call_leader(0, UPDATE_LANE, update, CALL_TIMEOUT_S)
+
+
+def _extend_baseline(baseline: _Baseline, scan: SiteScan, numbers: list[int]) -> None:
+    """`numbers` are the watches that the scan was asked for."""
+    if refused_numbers := numbers[max(1, len(numbers) - scan.refused_count) :]:
+        baseline.watches = {key: each for key, each in baseline.watches.items() if key < refused_numbers[0]}
+    for match in scan.matches:
+        if match.is_new:
+            baseline.new_matches.append((match.number, match.document_id))
+        else:
+            baseline.digests[match.number].add(hash_record(match.document_id))
+    for number in [
+        number for number, digests in baseline.digests.items() if len(digests) > MAX_BASELINE_MATCHES
+    ]:
+        baseline.broad_numbers.add(number)
+        del baseline.digests[number]
+    baseline.position, baseline.is_complete = scan.position, scan.is_complete
