@@ -176,7 +176,7 @@ async def _run_services(
     reloader.callbacks += [training.apply_config, training_policy.apply_config]
     activities = {"in a training round": training.is_training, "exporting a backup": backups.is_exporting}
     reporter = PlacementReporter(network, hosting, shards, slots, control, activities, erasure, tasks)
-    StatusService(network, shards, slots, backfill, embedder, erasure, monitor, stalls, reporter)
+    StatusService(network, shards, slots, backfill, embedder, indexes, erasure, monitor, stalls, reporter)
     leadership = LeadershipBalancer(shards, slots, stalls, tasks)
     VectorScrubber(shards, tasks)
     repair = DatabaseRepair(network, shards, tasks, stop_requested.set)

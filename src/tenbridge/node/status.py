@@ -10,6 +10,7 @@ from tenbridge.clock import read_clock
 from tenbridge.errors import TenbridgeError
 from tenbridge.node.builds.backfill import Backfill
 from tenbridge.node.builds.embedding import RowEmbedder
+from tenbridge.node.builds.segments import IndexMaintenance
 from tenbridge.node.maintenance.erasure import ErasureService
 from tenbridge.node.maintenance.placement_reports import PlacementReporter
 from tenbridge.node.maintenance.stalls import StallMonitor
@@ -50,6 +51,7 @@ class StatusService:
         slots: VersionSlots,
         backfill: Backfill,
         embedder: RowEmbedder,
+        indexes: IndexMaintenance,
         erasure: ErasureService,
         monitor: ProcessMonitor,
         stalls: StallMonitor,
@@ -61,6 +63,7 @@ class StatusService:
         self._slots = slots
         self._backfill = backfill
         self._embedder = embedder
+        self._indexes = indexes
         self._stalls = stalls
         self._reporter = reporter
         self._erasure = erasure
@@ -155,6 +158,11 @@ class StatusService:
             lease_lapse_count=sum(replica.log.lease_lapse_count for replica in shards.replicas.values()),
             erasure_overdue_s=self._erasure.overdue_s,
             figures=self._monitor.read_figures(),
+            indexing_times={
+                model.version: seconds
+                for model in models
+                if (seconds := self._indexes.estimate_remaining_time(model.sha256)) is not None
+            },
             stalls=self._list_stalls(),
             placement=self._reporter.create_report() if self._site.placement.is_moving else None,
             stalled_versions=[each.version for each in models if self._stalls.is_build_stalled(each.sha256)],
