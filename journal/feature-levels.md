@@ -56,6 +56,7 @@ The snapshot sees types, not meaning. Six example lines cover term hashes, filte
 |---|---|
 | `upgrade --duration 1` | 31 upgrades and 13 downgrades of processes in 169 s, through 23 rounds and 31 cutovers. None of 18,403 searches failed or was partial, apart from 549 refused connections at the gateway that was restarting; this client does not fail over. |
 | `run --upgrades --seed 1 --duration 240` | No violation in 51 faults, with partitions, and old and empty disks. Two finalisations of the consortium were interrupted. |
+| `run --upgrades --seed 2 --duration 300 --gateway-processes 2 --nodes-per-site 3 --spares 2` | **131 violations of `ranking`,** and no other. Two voters of shard 0 were upgraded while the third was cut off for 40 s. They awaited it, as they must, so the gateways could not read `send_terms`, and ranked densely. The checker took a restarted node for recovered once its own fault had ended. It now counts a node as lost while the status shows it awaiting a lost peer, and accepts the same history. |
 
 | Milliseconds | 1 shard on 3 nodes | 24 shards on 9 nodes |
 |---|---|---|

@@ -50,10 +50,28 @@ def may_policy_be_expired(history, faults, record):
         start, end = record.start - age_s, record.end - age_s
         return [fault for fault in faults if fault.start < end and start < fault.end + RECOVERY_TIMEOUT_S]
 
+    def count_lost_nodes(age_s):
+        nodes = set().union(*(list_lost_nodes(fault, record.site, gateway) for fault in list_faults(age_s)))
+        return len(nodes | list_waiting_nodes(history, record.site, record.start - age_s, nodes))
+
     return any(gateway in fault.response["names"] for fault in list_faults(0)) or all(
-        len(set().union(*(list_lost_nodes(fault, record.site, gateway) for fault in list_faults(age_s)))) > 1
-        for age_s in range(MIN_POLICY_OUTAGE_S + 1)
+        count_lost_nodes(age_s) > 1 for age_s in range(MIN_POLICY_OUTAGE_S + 1)
     )
+
+
+def list_waiting_nodes(history, site, time, lost_nodes):
+    """Return the nodes whose restarted replica of shard 0 awaited one of `lost_nodes` around `time`.
+
+    The fault that restarted such a node has ended, but the replica may not vote before that peer answers.
+    """
+    return {
+        node["name"]
+        for status in history.select_successes("site_status")
+        if status.site == site and abs(status.start - time) < RECOVERY_TIMEOUT_S
+        for node in status.response.get("nodes", ())
+        for replica in node["replicas"]
+        if replica["shard"] == 0 and lost_nodes.intersection(replica["awaited_peers"])
+    }
 
 
 def list_lost_nodes(fault, site, gateway):
