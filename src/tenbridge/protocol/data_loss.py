@@ -92,9 +92,8 @@ POSITION_WAIT_S = 5.0
 
 # Served by the leader of shard 0.
 CLOSE_SITE = Method("close_site", DataLoss, Empty, Caller.OWN_NODE)
-# Takes the caller's copies, which may replace a lost policy, and returns the present policy.
-EXCHANGE_POLICY_COPY = Method("exchange_policy_copy", list[PolicyCopy], PolicyCopy, Caller.OWN_GATEWAY)
-# The same exchange, except that a shard 0 without a rollout record returns the caller's copies.
+# Takes the caller's copies, which may replace a lost policy, and returns the present policy. A shard 0
+# without a rollout record returns the caller's copies.
 UPDATE_POLICY_COPY = Method("update_policy_copy", list[PolicyCopy], list[PolicyCopy], Caller.OWN_GATEWAY)
 # Takes the site id that the caller has stored, and returns the present one. "" stands for none.
 VERIFY_SITE_ID = Method("verify_site_id", str, str, Caller.OWN_GATEWAY | Caller.OWN_NODE)

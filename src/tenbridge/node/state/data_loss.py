@@ -20,7 +20,6 @@ from tenbridge.errors import PermissionDeniedError, TenbridgeError, UnavailableE
 from tenbridge.node.state.shards import LocalShards, ShardReplica
 from tenbridge.protocol.data_loss import (
     CLOSE_SITE,
-    EXCHANGE_POLICY_COPY,
     READ_FLUSHED_REVISION,
     READ_NODE_HISTORY,
     UPDATE_POLICY_COPY,
@@ -84,7 +83,6 @@ class DataLossGuard:
         network.register(CLOSE_SITE, lambda _, loss: self._commit_closure(loss))
         network.register(VERIFY_SITE_ID, self._verify_site_id)
         network.register(READ_NODE_HISTORY, self._read_history)
-        network.register(EXCHANGE_POLICY_COPY, self._exchange_policy_copy)
         network.register(UPDATE_POLICY_COPY, self._update_policy_copy)
         tasks.run_periodically(
             shards.generation.announce_restore,
@@ -263,23 +261,19 @@ class DataLossGuard:
         await self._reinstate_policy(replica, copies)
         return Empty()
 
-    async def _exchange_policy_copy(self, caller: Identity, copies: list[PolicyCopy]) -> PolicyCopy:
-        replica = self._shards.get_replica(0)
-        replica.require_leadership()
-        await replica.log.confirm_read()
-        await self._reinstate_policy(replica, copies)
-        replica.require_witnessed_entries(caller.name)
-        if replica.record is None or get_generation(replica.state.applied_term) != replica.log.generation:
-            raise UnavailableError("shard 0 may not yet know that it has lost the policy")
-        access = replica.state.control.access
-        return PolicyCopy(access.policy, access.training)
-
     async def _update_policy_copy(self, caller: Identity, copies: list[PolicyCopy]) -> list[PolicyCopy]:
         """A policy change must succeed before shard 0 has a record, so the caller then keeps `copies`."""
         replica = self._shards.get_replica(0)
         replica.require_leadership()
         await replica.log.confirm_read()
-        return copies if replica.record is None else [await self._exchange_policy_copy(caller, copies)]
+        if replica.record is None:
+            return copies
+        await self._reinstate_policy(replica, copies)
+        replica.require_witnessed_entries(caller.name)
+        if replica.record is None or get_generation(replica.state.applied_term) != replica.log.generation:
+            raise UnavailableError("shard 0 may not yet know that it has lost the policy")
+        access = replica.state.control.access
+        return [PolicyCopy(access.policy, access.training)]
 
     async def _reinstate_policy(self, replica: ShardReplica, copies: Iterable[PolicyCopy]) -> None:
         for copy in copies:
