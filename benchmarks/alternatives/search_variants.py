@@ -63,6 +63,18 @@ def ignore_node_latency() -> None:
     routing.Target.record_service_time = lambda target, sample_s: None
 
 
+def wait_whole_interval() -> None:
+    """A batch's first query waits for the interval, even if the last batch left long ago."""
+    add_query = batching.Batcher.add_query
+
+    def add_waiting_query(batcher, query, now) -> None:
+        if not batcher._queries:
+            batcher._last_flush_time = now
+        add_query(batcher, query, now)
+
+    batching.Batcher.add_query = add_waiting_query
+
+
 def prefer_first_node() -> None:
     """All requests go to a route's first node unless it is slow, so they share wake-ups and audit blocks."""
     create_route = routing.Route.__init__
