@@ -63,8 +63,8 @@ CALLER_COUNT = 48
 BATCH_SIZES = (1, 1, 2, 2, 4)
 BATCH_COUNT = 2_000
 LONG_USER_COUNT = 20
-# In a ring of seven zones, two are at the longest distance.
-BACKUP_SHARE = 2 / 7
+# In a ring of seven zones, four are distant enough for a backup.
+BACKUP_SHARE = 4 / 7
 TIMEOUT_S = 0.95
 WARM_UP_S = 1.5
 PUT_THREAD_COUNT = 8

@@ -14,7 +14,7 @@ def test_only_searches_that_read_documents_have_few_threads(monkeypatch, exact, 
 
     async def count_threads(selection):
         batch = QueryBatch(1, "digest", b"", (10,), SearchOptions(exact, selection))
-        return LocalSearcher(None, SearchCounters()).select_executor(batch).thread_count
+        return LocalSearcher(None, SearchCounters(), None).select_executor(batch).thread_count
 
     assert asyncio.run(count_threads(selection)) == MAX_READING_THREADS
     assert asyncio.run(count_threads(Selection(phrases=((2,),)))) > MAX_READING_THREADS

@@ -171,6 +171,8 @@ class AuditLog(AuditRecorder):
         self._flushes: list[tuple[int, asyncio.Future[None]]] = []
         self._waiters: list[_Waiter] = []
         self._timer = SharedTimer(self._check_timeouts)
+        # Encloses the callbacks that one block releases, so that their messages can share writes.
+        self.release_context: contextlib.AbstractContextManager[None] = contextlib.nullcontext()
 
     @property
     def is_stalled(self) -> bool:
@@ -345,7 +347,8 @@ class AuditLog(AuditRecorder):
         while self._flushes and self._flushes[0][0] <= mark:
             if not (future := self._flushes.pop(0)[1]).done():
                 future.set_result(None) if error is None else future.set_exception(error)
-        self._release_waiters(mark, -math.inf)
+        with self.release_context:
+            self._release_waiters(mark, -math.inf)
 
     def _release_waiters(self, mark: int, now: float) -> None:
         waiters, self._waiters = self._waiters, []

@@ -35,6 +35,7 @@ from tenbridge.protocol.search import (
 from tenbridge.service import TaskSet
 from tenbridge.terms.matching import Steps
 from tenbridge.terms.scan import ShardScan
+from tenbridge.transport.flushing import Flusher
 
 logger = logging.getLogger(__name__)
 
@@ -78,6 +79,9 @@ class LocalAttempt:
         else:
             report(reply)
 
+    def discard_report(self) -> None:
+        self.report = None
+
     @property
     def is_submitted(self) -> bool:
         """Whether the scan has reached the queue of some threads."""
@@ -99,7 +103,7 @@ class LocalAttempt:
 
 
 class LocalSearcher:
-    def __init__(self, shards: LocalShards, counters: SearchCounters) -> None:
+    def __init__(self, shards: LocalShards, counters: SearchCounters, flusher: Flusher) -> None:
         self.shards = shards
         self.counters = counters
         self.tasks = TaskSet()
@@ -107,7 +111,7 @@ class LocalSearcher:
         self._loop_budget = LoopBudget()
         self._verification: asyncio.Task[None] | None = None
         core_count = min(len(os.sched_getaffinity(0)), MAX_SCAN_THREADS)
-        self.pool = ShortScanPool(core_count)
+        self.pool = ShortScanPool(core_count, flusher)
         self.executors = [
             # A short search that waits delays every bank's answer, and a replica may be idle.
             ScanExecutor(core_count, allows_late_start=False)

@@ -187,7 +187,7 @@ class _PooledSearch:
 
     def cancel(self) -> None:
         self._timer.cancel()
-        self._arguments[3][0].report = None
+        self._arguments[3][0].discard_report()
         self._cancel_search()
 
     def _receive_reply(self, reply: ShardReply) -> None:
@@ -294,7 +294,9 @@ class SiteSearch(FanoutDriver[Shards, ShardReply]):
             (attempt, cancel), self._started_scan = self._started_scan, None
         self._local_attempt = attempt
         if attempt.reply is not None:
-            return asyncio.get_running_loop().call_soon(report, attempt.reply).cancel
+            # The handle's own `cancel` would form a reference cycle through `report`.
+            asyncio.get_running_loop().call_soon(attempt, attempt.reply)
+            cancel = attempt.discard_report
         attempt.report = report
         return cancel
 

@@ -66,13 +66,13 @@ class SearchService:
     ) -> None:
         site, max_hedges = consortium.get_site(network.identity.site), consortium.settings.max_hedges
         self._site_name = site.name
-        self._flusher = network.flusher
+        audit.release_context = network.flusher
         self._shards = shards
         self._control = control
         self._site_policy = site_policy
         self._audit = audit
         self._budget = budget
-        self._searcher = searcher = LocalSearcher(shards, SearchCounters())
+        self._searcher = searcher = LocalSearcher(shards, SearchCounters(), network.flusher)
         self._readiness = ReadinessMonitor(shards)
         self._turn_request_count = 0
         self._lag_meter = LoopLagMeter()
@@ -258,8 +258,7 @@ class SearchService:
             self._readiness.is_catching_up(),
             refused_count,
         )
-        with self._flusher:
-            call.reply(reply)
-            is_final = result.failure in (None, "limit_exceeded")
-            if request.tie is not None and not request.tie.is_backup and is_final:
-                self._backups.cancel_backup(call, request.tie)
+        call.reply(reply)
+        is_final = result.failure in (None, "limit_exceeded")
+        if request.tie is not None and not request.tie.is_backup and is_final:
+            self._backups.cancel_backup(call, request.tie)

@@ -9,6 +9,7 @@ from tenbridge.index.hybrid import LexicalSearch
 from tenbridge.protocol.search import QueryBatch
 from tenbridge.terms.hybrid import choose_dense_limit
 from tenbridge.terms.scan import ShardScan
+from tenbridge.transport.flushing import Flusher
 
 # The share of a site in the threads is charged at least this much per scan, also for an unknown kind.
 MIN_CHARGED_SCAN_S = 0.0001
@@ -33,10 +34,15 @@ class ShortScan:
 class ShortScanPool:
     """Calling sites get equal shares of the threads."""
 
-    def __init__(self, thread_count: int) -> None:
+    def __init__(self, thread_count: int, flusher: Flusher) -> None:
         self._pool = pool = native.ScanPool(thread_count)
         self._finish_tags: dict[str, float] = {}
-        asyncio.get_running_loop().add_reader(pool.fileno(), pool.run_callbacks)
+        self._flusher = flusher
+        asyncio.get_running_loop().add_reader(pool.fileno(), self._run_callbacks)
+
+    def _run_callbacks(self) -> None:
+        with self._flusher:
+            self._pool.run_callbacks()
 
     @property
     def idle_thread_count(self) -> int:
