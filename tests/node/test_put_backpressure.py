@@ -70,6 +70,27 @@ def test_backlog_limit_covers_all_shards_and_the_puts_in_flight(monkeypatch):
     asyncio.run(run_puts())
 
 
+def test_backlog_limit_is_lower_while_searches_arrive(monkeypatch):
+    monkeypatch.setattr(backlog, "MAX_BACKLOG_WAIT_S", 600)
+    replica, budget = Mock(), Mock(acquire_bytes=AsyncMock())
+    replica.terms.count_backlog_bytes.return_value = backlog.MAX_BUSY_BACKLOG_BYTES
+    budget.estimate_search_rate.return_value = backlog.MIN_BUSY_SEARCH_RATE
+    limiter = backlog.BacklogLimiter(Mock(replicas={0: replica}, record=None), budget)
+
+    async def run_put(require_leadership):
+        async with limiter.reserve_bytes(1, require_leadership):
+            pass
+
+    async def run_puts():
+        put = asyncio.create_task(run_put(require_leadership := Mock()))
+        await wait_until(lambda: require_leadership.call_count > 1)
+        assert not put.done()
+        budget.estimate_search_rate.return_value = 1
+        await asyncio.wait_for(put, 60)
+
+    asyncio.run(run_puts())
+
+
 def test_only_bulk_puts_wait_for_the_backlog_of_another_shard(monkeypatch):
     monkeypatch.setattr(backlog, "MAX_BACKLOG_WAIT_S", 600)
     replica, other_replica = Mock(commit_command=AsyncMock()), Mock()

@@ -13,7 +13,7 @@ from pathlib import Path
 
 from tenbridge.clock import read_clock
 from tenbridge.encoder.folding import get_folding_table
-from tenbridge.node.state.backlog import MAX_NODE_BACKLOG_BYTES, count_backlog_bytes
+from tenbridge.node.state.backlog import MAX_BUSY_BACKLOG_BYTES, count_backlog_bytes
 from tenbridge.node.state.shards import LocalShards, ShardReplica
 from tenbridge.service import TaskSet
 from tenbridge.storage.rows import RowSnapshot
@@ -27,7 +27,7 @@ CORES_PER_REFILL_THREAD = 4
 # Each job has a fixed cost, so fewer pending rows than this wait for more.
 MIN_URGENT_ROWS = 4_096
 # So does a node's backlog below this, which delays no put.
-MIN_URGENT_BYTES = MAX_NODE_BACKLOG_BYTES // 4
+MIN_URGENT_BYTES = MAX_BUSY_BACKLOG_BYTES
 BUILD_DELAY_S = 0.2
 MERGE_INTERVAL_S = 5.0
 COMPACTION_INTERVAL_S = 30.0

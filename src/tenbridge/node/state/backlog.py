@@ -11,6 +11,9 @@ from tenbridge.files import measure_write_seconds
 from tenbridge.node.state.shards import LocalShards
 
 MAX_NODE_BACKLOG_BYTES = 3 * 1024 * 1024
+# A hybrid search first indexes the backlog, at about 25 ms per MiB, and so does its hedge at each replica.
+MAX_BUSY_BACKLOG_BYTES = 256 * 1024
+MIN_BUSY_SEARCH_RATE = 5.0
 # Half of a bulk write's timeout, so that one shard's stuck build fails no write to another shard.
 MAX_BACKLOG_WAIT_S = 15.0
 POLL_INTERVAL_S = 0.005
@@ -66,7 +69,7 @@ class BacklogLimiter:
             async with asyncio.timeout(MAX_BACKLOG_WAIT_S), self._turn_lock:
                 await self._budget.acquire_bytes(BUDGET_BYTES_PER_PUT_BYTE * byte_count, math.inf)
                 while (
-                    self._reserved_bytes + count_backlog_bytes(self._shards) >= MAX_NODE_BACKLOG_BYTES
+                    self._reserved_bytes + count_backlog_bytes(self._shards) >= self._select_backlog_limit()
                     or self._is_tail_too_long()
                 ):
                     require_leadership()
@@ -76,6 +79,10 @@ class BacklogLimiter:
             yield
         finally:
             self._reserved_bytes -= byte_count
+
+    def _select_backlog_limit(self) -> int:
+        is_busy = self._budget.estimate_search_rate() >= MIN_BUSY_SEARCH_RATE
+        return MAX_BUSY_BACKLOG_BYTES if is_busy else MAX_NODE_BACKLOG_BYTES
 
     def _is_tail_too_long(self) -> bool:
         record, search_rate = self._shards.record, self._budget.estimate_search_rate()
