@@ -4,11 +4,12 @@
 #include "scored_text.h"
 
 /* A lookup takes about as long as reading this many bytes of a segment's terms in sequence. */
-enum { BYTES_PER_LOOKUP = 1024, FILTER_BITS = 20 };
+enum { BYTES_PER_LOOKUP = 1024, FILTER_BITS = 20, BUCKET_BITS = FILTER_BITS - 6 };
 
 typedef struct {
     const NameTable *table;
     uint64_t *filter;    /* A bit for the high FILTER_BITS of each key's hash */
+    uint32_t *starts;    /* For each word of `filter`, the index of its first key */
     uint8_t *is_present; /* For each key: some segment may have it. */
 } Presence;
 
@@ -17,8 +18,8 @@ static inline void mark_word(const Presence *presence, uint64_t hash) {
     size_t bit = hash >> (64 - FILTER_BITS);
     if (!(presence->filter[bit / 64] >> bit % 64 & 1)) return;
     const NameTable *table = presence->table;
-    for (const NameKey *key = find_name_key(table, hash & ~UINT64_C(1)); key < table->keys_end && key->hash >> 1 == hash >> 1; key++)
-        presence->is_present[key - table->keys] = true;
+    for (const NameKey *key = table->keys + presence->starts[bit / 64]; key < table->keys_end && key->hash <= (hash | 1); key++)
+        presence->is_present[key - table->keys] |= key->hash >> 1 == hash >> 1;
 }
 
 static void mark_stored_words(const Presence *presence, Segment *segment) {
@@ -112,11 +113,14 @@ static void add_rows_of_name(RowSet *rows, const NameKeys *keys, const Name *nam
 
 void add_name_rows(RowSet *rows, Segment *segments, size_t segment_count, const NameTable *table) {
     size_t key_count = table->keys_end - table->keys, count = 0;
-    Presence presence = {table, calloc(1 << FILTER_BITS >> 3, 1), calloc(key_count + 1, 1)};
+    Presence presence = {table, calloc(1 << BUCKET_BITS, sizeof(uint64_t)), calloc(1 << BUCKET_BITS, sizeof(uint32_t)),
+                         calloc(key_count + 1, 1)};
     Occurrence *present = malloc((2 * key_count + 1) * sizeof *present);
-    if (!(rows->has_failed |= !presence.filter || !presence.is_present || !present)) {
-        for (const NameKey *key = table->keys; key < table->keys_end; key++)
-            presence.filter[key->hash >> (64 - FILTER_BITS) >> 6] |= UINT64_C(1) << (key->hash >> (64 - FILTER_BITS)) % 64;
+    if (!(rows->has_failed |= !presence.filter || !presence.starts || !presence.is_present || !present)) {
+        for (size_t i = key_count; i--;) {
+            size_t bit = table->keys[i].hash >> (64 - FILTER_BITS);
+            presence.filter[bit / 64] |= UINT64_C(1) << bit % 64, presence.starts[bit / 64] = i;
+        }
         for (size_t i = 0; i < segment_count; i++) mark_present_keys(&presence, &segments[i]);
         for (size_t i = 0; i < key_count; i++)
             if (presence.is_present[i] && table->keys[i].name < table->name_count) present[count++] = (Occurrence){table->keys[i].name, i};
@@ -126,5 +130,5 @@ void add_name_rows(RowSet *rows, Segment *segments, size_t segment_count, const 
         while (keys.stop < present + count && keys.stop->key == keys.first->key) keys.stop++;
         add_rows_of_name(rows, &keys, &table->names[keys.first->key]);
     }
-    free(presence.filter), free(presence.is_present), free(present);
+    free(presence.filter), free(presence.starts), free(presence.is_present), free(present);
 }
