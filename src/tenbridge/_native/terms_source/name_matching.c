@@ -117,6 +117,11 @@ static void assign_next_words(Search *search, Assignment assignment) {
     assign_words(search, assignment, word->hash, word + 1, kinds);
     if (stop && !is_elision(word)) assign_words(search, assignment, join_words(word, stop).hash, stop, kinds);
     else if (is_any_of(word[1].separator, "-'`")) assign_words(search, assignment, join_words(word, word + 2).hash, word + 2, 1 << WORD_KEY);
+    if (assignment.has_edit || word[1].separator != ' ') return;
+    /* An inserted space, as in "Mc Donald", is an edit too. */
+    JoinedWords joined = join_words(word, word + 2);
+    assignment.has_edit = true;
+    if (!joined.digit_count && joined.length >= MIN_EDITED_LENGTH) assign_words(search, assignment, joined.hash, word + 2, 1 << WORD_KEY);
 }
 
 static void extend_assignment(Search *search, Assignment assignment) {

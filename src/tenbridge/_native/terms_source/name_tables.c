@@ -3,7 +3,6 @@
 #include "occurrences.h"
 #include "patterns.h"
 
-enum { MIN_EDITED_LENGTH = 5 };
 _Static_assert(sizeof(NameKey) == sizeof(Occurrence), "keys are sorted as occurrences");
 
 typedef struct {
@@ -40,6 +39,12 @@ static void add_edits(const KeyOutput *output, const Word *first, const Word *st
         uint32_t swapped[] = {next[1], next[0]};
         add_key(output, hash_word(folding, hash_word(folding, prefix, swapped, swapped + 2), next + 2, end), first, stop, EDIT_KEY, 0);
     }
+}
+
+/* "DeLuca" is one edit from "De Luca". */
+static void add_space_edit(const KeyOutput *output, const Word *first) {
+    JoinedWords joined = join_words(first, first + 2);
+    if (!joined.digit_count && joined.length >= MIN_EDITED_LENGTH) add_key(output, joined.hash, first, first + 2, EDIT_KEY, 0);
 }
 
 static void add_splits(const KeyOutput *output, const Word *word) {
@@ -89,6 +94,7 @@ bool add_name(NameTableBuilder *builder, const Text *text, const FoldingTable *f
             uint32_t bit = UINT32_C(1) << (word - text->words);
             name.middle_words |= is_middle ? bit : 0;
             name.touching_words |= word > first && is_touching(word) ? bit : 0;
+            if (word_count > 2 && word > text->words && word->separator == ' ') add_space_edit(&output, word - 1);
             name.allows_any_gap |= word > text->words && !is_name_gap(word);
         }
     }

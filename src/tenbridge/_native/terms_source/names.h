@@ -9,7 +9,7 @@
 
 #include "lookups.h"
 
-enum { MAX_NAME_COUNT = 1 << 12, MAX_NAME_WORDS = 31, MAX_NAME_CHARACTERS = 1 << 7 };
+enum { MAX_NAME_COUNT = 1 << 12, MAX_NAME_WORDS = 31, MAX_NAME_CHARACTERS = 1 << 7, MIN_EDITED_LENGTH = 5 };
 
 /* Equal to `NameMatch` of terms/names.py. A higher value is a closer match. */
 typedef enum { NO_MATCH, FUZZY_MATCH, VARIANT_MATCH, EXACT_MATCH } NameMatch;
@@ -26,7 +26,7 @@ typedef struct {
 typedef enum {
     WORD_KEY,
     EDIT_KEY,
-    /* The two sides of a word that a document may write with a hyphen. They only select candidates. */
+    /* The two sides of a word that a document may write with a hyphen or a space. They only select candidates. */
     PREFIX_KEY,
     SUFFIX_KEY,
     /* The first letter of a middle name. `length` is 1 if the name has only that letter. */
