@@ -14,6 +14,7 @@ from tenbridge.audit.chain import list_files
 from tenbridge.audit.origins import SearchAuditor
 from tenbridge.audit.reading import verify_chain
 from tenbridge.errors import CorruptionError, UnavailableError
+from tenbridge.protocol.api import SearchRequest
 from tenbridge.protocol.audit import QueryOrigin, ServedBatch
 from tests.audit.support import open_log, read_indexes, read_records, write_blocks
 from tests.support.async_waiting import wait_until
@@ -171,3 +172,11 @@ def test_pseudonym_depends_on_the_user_and_the_key():
 
     inputs = [("north", "ana"), ("north", "ana"), ("north", "bo"), ("south", "ana"), (None, "ana")]
     assert len({compute_pseudonym(*each) for each in inputs}) == 4
+
+
+@pytest.mark.parametrize("records_text", [False, True])
+def test_screened_names_are_recorded_only_with_the_query_text(records_text):
+    auditor = SearchAuditor(SimpleNamespace(pseudonym_key="key", record_query_text=records_text))
+    search = SearchRequest("screening", names=["Maria Rossi"])
+    fields = auditor.describe_query(auditor.create_origin("00", "ana", None), search.query, search)
+    assert (fields.get("names"), "identifiers" in fields) == (search.names if records_text else None, False)

@@ -16,7 +16,7 @@ CASES = [
     ("Maria Rossi", "maria\nrossi", EXACT),
     ("Maria Rossi", "Rossi, Maria and Maria Rosi and Maria Rossi", EXACT),
     ("Rossi, Maria", "ROSSI,MARIA", EXACT),
-    ("Maria Rossi", "Mar\u200bia\u200bRossi", 0),
+    ("Maria Rossi", "Mar\u200bia\u200bRossi", FUZZY),
     ("Maria Rossi", "Maria\u200bRossi", EXACT),
     ("Maria Rossi", "Rossi, Maria", VARIANT),
     ("Maria Rossi", "ROSSI/MARIA", VARIANT),

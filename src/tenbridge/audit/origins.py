@@ -5,6 +5,7 @@ import secrets
 from functools import lru_cache
 
 from tenbridge.config import GatewayConfig
+from tenbridge.protocol.api import SearchRequest
 from tenbridge.protocol.audit import QueryOrigin
 
 PSEUDONYM_BYTES = 8
@@ -23,7 +24,9 @@ class SearchAuditor:
     def create_origin(self, request_id: str, user: str, purpose: str | None) -> QueryOrigin:
         return QueryOrigin(bytes.fromhex(request_id), self.get_pseudonym(user), purpose)
 
-    def describe_query(self, origin: QueryOrigin, query: str) -> dict[str, object]:
+    def describe_query(
+        self, origin: QueryOrigin, query: str, search: SearchRequest | None = None
+    ) -> dict[str, object]:
         digest = hashlib.blake2b(
             query.encode(), digest_size=QUERY_DIGEST_BYTES, key=self._key, person=b"query"
         )
@@ -34,6 +37,8 @@ class SearchAuditor:
         }
         if self._record_query_text:
             fields["query"] = query
+            subjects = {"names": search.names, "identifiers": search.identifiers} if search else {}
+            fields.update((name, values) for name, values in subjects.items() if values)
         return fields
 
     def _compute_pseudonym(self, user: str) -> bytes:

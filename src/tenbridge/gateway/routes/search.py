@@ -78,7 +78,7 @@ class SearchRoute:
             self._engine.check_capacity(search, origin.pseudonym)
         except OverloadedError as error:
             self._metrics.overload_errors.inc()
-            return error.with_traceback(None), self._auditor.describe_query(origin, search.query)
+            return error.with_traceback(None), self._auditor.describe_query(origin, search.query, search)
         self._engine.turns.announce_request(origin.pseudonym)
         return None
 
@@ -94,7 +94,7 @@ class SearchRoute:
                 set_authorization_deadline(request, arrival_time + get_timeout(search))
                 check_query(search.query)
                 origin = self._create_origin(request, search)
-                annotate_request(request, **self._auditor.describe_query(origin, search.query))
+                annotate_request(request, **self._auditor.describe_query(origin, search.query, search))
                 await self._wait_for_turn(origin.pseudonym, [search])
                 response = await self._create_response(search, origin, arrival_time, ResponseBudget())
         except TenbridgeError as error:
@@ -130,7 +130,7 @@ class SearchRoute:
             try:
                 check_query(search.query)
                 origin = self._create_origin(request, search)
-                audit_entry.update(self._auditor.describe_query(origin, search.query))
+                audit_entry.update(self._auditor.describe_query(origin, search.query, search))
                 if wait_s > MAX_WAIT_FRACTION * get_timeout(search):
                     raise create_wait_error(MAX_WAIT_FRACTION * get_timeout(search))
                 response = await self._create_response(search, origin, arrival_time, budget)
