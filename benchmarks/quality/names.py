@@ -26,7 +26,8 @@ def main() -> None:
         true_count = labels.count("same")
         print(
             f"down to {weakest.name.lower():<8} precision {true_count}/{len(labels)} = "
-            f"{true_count / len(labels):.2f}, recall {true_count}/{same_count} = {true_count / same_count:.2f}"
+            f"{true_count / len(labels):.2f}, "
+            f"recall {true_count}/{same_count} = {true_count / same_count:.2f}"
         )
     for pair, match in zip(pairs, matches, strict=True):
         if (pair[0] == "same") != bool(match):
