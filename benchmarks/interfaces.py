@@ -151,8 +151,8 @@ class Requests:
 
     def create_export(self) -> Request:
         """Over HTTP, this is only the first page."""
-        body = {"query": create_text(5), "k": MAX_K, "filter": {"kind": 7}}
-        command = ["search", body["query"], "--filter", "kind=7", "--all", "--csv"]
+        body = {"query": create_text(5), "k": MAX_K, "filter": {"kind": 7, "site": SITE}}
+        command = ["search", body["query"], "--filter", "kind=7", "--only-site", SITE, "--all", "--csv"]
         return Request(
             "analyst", "POST /v1/search", body, lambda client: list(client.search_pages(**body)), command
         )

@@ -10,9 +10,10 @@ MAX_RECORD_CHUNKS = 4_096
 # Each chunk is stored with its id and the record's metadata, so those count once per chunk.
 MAX_RECORD_BYTES = 8 * 1024 * 1024
 MAX_TERM_WORDS = 128
-# A search's names and identifiers each. A byte of a name takes about 600 in the request to every site.
+# A search's names and identifiers each.
 MAX_SUBJECTS = 64
-MAX_NAMES_BYTES = 2 * 1024
+# The hashes of its names' spellings, which every site receives. A Latin letter takes about 650 bytes.
+MAX_NAME_TABLE_BYTES = 1024 * 1024
 # It has 8 per listed hit, and must fit a search's body beside the query.
 MAX_CURSOR_BYTES = 896 * 1024
 MAX_FILTER_FIELDS = 32

@@ -133,7 +133,7 @@ def test_names_give_only_matches_and_no_foreign_private_document(client):
     expected = {(site, kind): kind for site in SITES for kind in ("exact", "variant", "fuzzy")}
     assert {(hit.site, hit.id): hit.name_match for hit in hits} == expected | {(OWN, "secret"): "exact"}
     assert all(hit.matched_names == {"Maria Rossi": hit.name_match} for hit in hits)
-    response = client.search("Absent Person", names=["Absent Person"], **OPTIONS)
+    response = client.search("", names=['"Absent" -Person 123456'], **OPTIONS)
     assert (response.hits, response.notices, response.next_cursor) == ([], [], None)
     response = client.search(
         ACCOUNT, names="Maria Rossi", exclude_terms="paid", filter={"site": THIRD}, **OPTIONS
@@ -155,7 +155,8 @@ def test_identifiers_name_their_holders_and_possible_matches(client):
     [
         ({"names": ["?"]}, r"names\[0\]"),
         ({"names": ["a b"] * 65}, "names"),
-        ({"names": ["a" * 100] * 21}, "names has 2100 bytes"),
+        ({"names": ["ab" * 50] * 21}, "spellings of names need more than"),
+        ({"names": []}, "nothing can match"),
         ({"identifiers": ["123"]}, r"identifiers\[0\]"),
         ({"exclude_terms": ["a", "-"]}, r"exclude_terms\[1\]"),
     ],

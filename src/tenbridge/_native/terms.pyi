@@ -86,8 +86,13 @@ def find_identifiers(query: str, table: tuple[bytes, bytes, bytes], is_possible:
 
 def hash_term(term: str, table: tuple[bytes, bytes, bytes], is_possible: bool, /) -> bytes: ...
 def match_terms(text: str, table: tuple[bytes, bytes, bytes], terms: bytes, /) -> bytes: ...
-def encode_names(names: tuple[bytes, ...], table: tuple[bytes, bytes, bytes], /) -> bytes:
-    """Return the table of `terms_source/names.h`. A ValueError's text is the index of an invalid name."""
+def encode_names(
+    names: tuple[bytes, ...], table: tuple[bytes, bytes, bytes], max_size: int, /
+) -> bytes | None:
+    """Return the table of `terms_source/names.h`, or None if it would exceed `max_size` bytes.
+
+    A ValueError's text is the index of an invalid name.
+    """
 
 def match_names(text: str, table: tuple[bytes, bytes, bytes], names: bytes, /) -> bytes | None:
     """Return each name's best `NameMatch`, or None if deciding that takes too many steps."""

@@ -25,8 +25,6 @@ if TYPE_CHECKING:
 app = typer.Typer()
 app.add_typer(screen.app)
 
-# Ranks the holders of --identifier. The identifiers themselves would list each hit twice.
-_SUBJECT_QUERY = "identifier"
 _ALL_TIMEOUT_MS = 10_000
 _EXCERPT_LENGTH = 60
 _MATCHES_LENGTH = 32
@@ -95,7 +93,6 @@ def search_documents(
     if not (query or names or identifiers):
         raise typer.BadParameter("pass a query, --name or --identifier", param_hint="QUERY")
     text = " ".join(map(remove_quotes, query) if query and ignore_quotes else query or ())
-    text = text if query else " ".join(map(remove_quotes, names or ())) or _SUBJECT_QUERY
     options: dict[str, Any] = {
         "min_coverage": min_coverage,
         "min_version": min_version,

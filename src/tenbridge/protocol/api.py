@@ -3,9 +3,11 @@
 Requests refuse unknown fields. Responses ignore them, so that an older client works with a newer gateway.
 """
 
+import re
 from typing import Annotated, Any, Literal
 
 from msgspec import Meta, Struct, field
+from msgspec.structs import force_setattr
 
 from tenbridge.limits import (
     MAX_BATCH_SEARCHES,
@@ -32,6 +34,8 @@ CANCELLABLE_PATHS = ("/v1/documents", "/v1/training-pairs", "/v1/deletions")
 # What a search without `ranking` uses, unless the model version or the policy prevents it.
 DEFAULT_RANKING: Ranking = "hybrid"
 
+_LETTERS = re.compile(r'[^\s\d"*-]+')
+
 
 class RequestBody(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     """Base of all request bodies and NDJSON lines."""
@@ -46,10 +50,10 @@ class SearchRequest(RequestBody, frozen=True):
     or refused; without one, a search is hybrid where it can be.
 
     No hit contains one of `exclude_terms`. With `names` or `identifiers`, every hit holds at least one of
-    them. `cursor` is the `next_cursor` of the same search's previous page.
+    them, and `query` is optional. `cursor` is the `next_cursor` of the same search's previous page.
     """
 
-    query: str
+    query: str = ""
     k: Annotated[int, Meta(ge=1, le=MAX_K)] = 10
     min_coverage: Annotated[float, Meta(ge=0, le=1)] | None = None
     min_version: Annotated[int, Meta(ge=0)] | None = None
@@ -65,6 +69,12 @@ class SearchRequest(RequestBody, frozen=True):
     names: Annotated[list[str], Meta(max_length=MAX_SUBJECTS)] | None = None
     identifiers: Annotated[list[str], Meta(max_length=MAX_SUBJECTS)] | None = None
     cursor: str | None = None
+
+    def __post_init__(self) -> None:
+        if not self.query and (self.names or self.identifiers):
+            # Digits would add `identifier_hits`, and punctuation notices.
+            words = _LETTERS.findall(" ".join(self.names or ()))
+            force_setattr(self, "query", " ".join(words).lower() or "identifier")
 
 
 class Hit(Struct, frozen=True, omit_defaults=True, gc=False):

@@ -7,7 +7,14 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
-from tenbridge.limits import MAX_FILTER_FIELDS, MAX_K, MAX_QUERY_BYTES, MAX_SUBJECTS, MAX_TERM_WORDS
+from tenbridge.limits import (
+    MAX_FILTER_FIELDS,
+    MAX_K,
+    MAX_NAME_TABLE_BYTES,
+    MAX_QUERY_BYTES,
+    MAX_SUBJECTS,
+    MAX_TERM_WORDS,
+)
 from tenbridge.protocol.api import MissingReason
 from tenbridge.protocol.method import Caller, Empty, Method
 from tenbridge.protocol.versions import Signed
@@ -74,7 +81,7 @@ class Selection(Struct, frozen=True, array_like=True, gc=False, forbid_unknown_f
     possible_phrases: Annotated[tuple[_Hashes, ...], Meta(max_length=MAX_TERM_WORDS)] = ()
     possible_clauses: Annotated[tuple[bytes, ...], Meta(max_length=3 * MAX_FILTER_FIELDS)] = ()
     excluded_phrases: Annotated[tuple[_Hashes, ...], Meta(max_length=MAX_TERM_WORDS)] = ()
-    names: bytes = b""
+    names: Annotated[bytes, Meta(max_length=MAX_NAME_TABLE_BYTES)] = b""
     identifiers: Annotated[tuple[_Hashes, ...], Meta(max_length=MAX_SUBJECTS)] = ()
     possible_identifiers: Annotated[tuple[_Hashes, ...], Meta(max_length=MAX_SUBJECTS)] = ()
     listed_hits: ListedHits | None = None

@@ -2,23 +2,22 @@
 
 import re
 import reprlib
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from functools import cache
 from itertools import zip_longest
 from typing import NamedTuple
 
 from tenbridge.errors import InvalidRequestError
-from tenbridge.limits import MAX_NAMES_BYTES, MAX_SUBJECTS
+from tenbridge.limits import MAX_NAME_TABLE_BYTES, MAX_QUERY_BYTES, MAX_SUBJECTS
 from tenbridge.loading.rows import Row
 from tenbridge.terms.names import MAX_NAME_LETTERS, MAX_NAME_WORDS, encode_names
 from tenbridge.terms.text import find_identifiers
 
-# 64 of these fit the limit of a search's identifiers.
-MAX_IDENTIFIER_BYTES = 255
+MAX_VALUE_BYTES = MAX_QUERY_BYTES // MAX_SUBJECTS
 
 _EMPTY_CELL = re.compile(r"[\W_]*|#?n/a|null|nan|none", re.IGNORECASE)
 _ROUNDED_NUMBER = re.compile(r"\d(?:[.,]\d+)?e\+\d+", re.IGNORECASE)
 _WHOLE_DECIMAL = re.compile(r"^(\d{6,})\.0$")
-_PLAIN_NAME = re.compile(r"[A-Za-z]{1,25}(?:[ ,.'-]{1,2}[A-Za-z]{1,25}){0,4}")
 
 
 class Customer(NamedTuple):
@@ -46,12 +45,12 @@ def read_customers(
         problems = [row.defect] if row.defect else []
         name = " ".join(_list_cells(row, name_columns, problems)) or None
         # "Nan" and "None" are names too.
-        if name is not None and _EMPTY_CELL.fullmatch(name) and not name.istitle():
+        if name is not None and _EMPTY_CELL.fullmatch(name) and not (name.isalpha() and name.istitle()):
             name = None
-        if name is not None and not _is_valid_name(name):
+        if name is not None and _measure_name(name) is None:
             problems.append(
                 f"name={reprlib.repr(name)} must have 1 to {MAX_NAME_WORDS} words, "
-                f"with at most {MAX_NAME_LETTERS} letters"
+                f"with at most {MAX_NAME_LETTERS} letters and {MAX_VALUE_BYTES} bytes"
             )
             name = None
         identifiers = []
@@ -67,11 +66,11 @@ def read_customers(
 
 
 def create_batches(customers: Sequence[Customer]) -> list[Batch]:
-    names = dict.fromkeys(customer.name for customer in customers if customer.name)
-    identifiers = dict.fromkeys(each for customer in customers for each in customer.identifiers)
+    names = {each.name: _measure_name(each.name) or 0 for each in customers if each.name}
+    identifiers = {each: len(each.encode()) for customer in customers for each in customer.identifiers}
     pairs = zip_longest(
-        _divide_values(names, MAX_NAMES_BYTES),
-        _divide_values(identifiers, MAX_SUBJECTS * MAX_IDENTIFIER_BYTES),
+        _divide_values(names, MAX_NAME_TABLE_BYTES),
+        _divide_values(identifiers, MAX_QUERY_BYTES),
         fillvalue=(),
     )
     return [Batch(*pair) for pair in pairs]
@@ -87,33 +86,33 @@ def _list_cells(row: Row, columns: Sequence[str], problems: list[str]) -> Iterat
                 yield cell
 
 
-def _is_valid_name(name: str) -> bool:
-    if _PLAIN_NAME.fullmatch(name):
-        return True
+@cache
+def _measure_name(name: str) -> int | None:
+    """Return the size of the name's hashes, or None if it is invalid."""
     try:
-        return len(name.encode()) <= MAX_NAMES_BYTES and bool(encode_names([name]))
+        return len(encode_names([name])) if len(name.encode()) <= MAX_VALUE_BYTES else None
     except InvalidRequestError:
-        return False
+        return None
 
 
 def _describe_invalid_identifier(cell: str) -> str | None:
     if _ROUNDED_NUMBER.fullmatch(cell):
         return "was rounded by a spreadsheet; export the column as text"
-    if len(cell.encode()) > MAX_IDENTIFIER_BYTES:
-        return f"exceeds the limit of {MAX_IDENTIFIER_BYTES} bytes"
+    if len(cell.encode()) > MAX_VALUE_BYTES:
+        return f"exceeds the limit of {MAX_VALUE_BYTES} bytes"
     if not find_identifiers(cell).hashes:
         return "is a date, or has fewer than six characters or four digits"
     return None
 
 
-def _divide_values(values: Iterable[str], max_bytes: int) -> Iterator[tuple[str, ...]]:
+def _divide_values(sizes: Mapping[str, int], max_size: int) -> Iterator[tuple[str, ...]]:
     batch: list[str] = []
-    byte_count = 0
-    for value in values:
-        if len(batch) == MAX_SUBJECTS or byte_count + len(value.encode()) > max_bytes:
+    total_size = 0
+    for value, size in sizes.items():
+        if len(batch) == MAX_SUBJECTS or total_size + size > max_size:
             yield tuple(batch)
-            batch, byte_count = [], 0
+            batch, total_size = [], 0
         batch.append(value)
-        byte_count += len(value.encode())
+        total_size += size
     if batch:
         yield tuple(batch)

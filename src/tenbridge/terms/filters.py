@@ -14,7 +14,6 @@ from tenbridge.errors import InvalidRequestError, LimitExceededError
 from tenbridge.limits import (
     MAX_FILTER_FIELDS,
     MAX_FILTER_VALUES,
-    MAX_NAMES_BYTES,
     MAX_QUERY_BYTES,
     MAX_TERM_WORDS,
 )
@@ -69,6 +68,8 @@ def create_selection(request: SearchRequest) -> Selection | None:
     clauses = tuple(_encode_condition(*condition) for condition in conditions)
     phrases = _hash_terms("terms", request.terms or [])
     check_phrase_operators(request.query, request.terms or [])
+    if [] in (request.names, request.identifiers) and not (request.names or request.identifiers):
+        raise InvalidRequestError("names and identifiers are empty, so nothing can match")
     if not (
         clauses
         or phrases
@@ -147,7 +148,7 @@ def _check_size(field_name: str, size: int, max_bytes: int) -> None:
 
 
 def _encode_names(names: list[str]) -> bytes:
-    _check_size("names", len("".join(names).encode()), MAX_NAMES_BYTES)
+    _check_size("names", len("".join(names).encode()), MAX_QUERY_BYTES)
     return encode_names(names)
 
 

@@ -7,6 +7,7 @@ from enum import IntEnum
 from tenbridge._native import terms as native
 from tenbridge.encoder.folding import get_folding_table, list_variants
 from tenbridge.errors import InvalidRequestError, LimitExceededError
+from tenbridge.limits import MAX_NAME_TABLE_BYTES
 from tenbridge.storage.rows import RowSnapshot
 from tenbridge.terms.conditions import create_snapshot
 from tenbridge.terms.shard_terms import TermView
@@ -26,13 +27,19 @@ class NameMatch(IntEnum):
 def encode_names(names: Sequence[str]) -> bytes:
     """Return about 8 KB per name. Raises InvalidRequestError."""
     try:
-        return native.encode_names(tuple([name.encode() for name in names]), get_folding_table())
+        contents = tuple([name.encode() for name in names])
+        table = native.encode_names(contents, get_folding_table(), MAX_NAME_TABLE_BYTES)
     except ValueError as error:
         index = int(str(error))
         raise InvalidRequestError(
             f"names[{index}]={reprlib.repr(names[index])} must have 1 to {MAX_NAME_WORDS} words, "
             f"with at most {MAX_NAME_LETTERS} letters and digits"
         ) from None
+    if table is None:
+        raise LimitExceededError(
+            f"the spellings of names need more than {MAX_NAME_TABLE_BYTES} bytes; send fewer in one search"
+        )
+    return table
 
 
 def match_names(text: str, names: bytes) -> bytes:

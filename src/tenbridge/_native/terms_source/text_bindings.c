@@ -114,7 +114,8 @@ PyObject *bind_match_terms(PyObject *Py_UNUSED(module), PyObject *arguments) {
 PyObject *bind_encode_names(PyObject *Py_UNUSED(module), PyObject *arguments) {
     PyObject *names;
     FoldingTable table;
-    if (!PyArg_ParseTuple(arguments, "O!O&", &PyTuple_Type, &names, convert_folding_table, &table)) return NULL;
+    size_t max_size;
+    if (!PyArg_ParseTuple(arguments, "O!O&n", &PyTuple_Type, &names, convert_folding_table, &table, &max_size)) return NULL;
     NameTableBuilder builder = {0};
     Text text = {0};
     Buffer output = {0};
@@ -123,11 +124,14 @@ PyObject *bind_encode_names(PyObject *Py_UNUSED(module), PyObject *arguments) {
         if (!PyArg_Parse(PyTuple_GET_ITEM(names, i), "y#", &name.data, &name.size)) break;
         if (!parse_text(&text, name, &table, false)) output.has_failed = true;
         else if (i == MAX_NAME_COUNT || !add_name(&builder, &text, &table)) PyErr_Format(PyExc_ValueError, "%zd", i);
+        if (builder.keys.size > max_size) break;
     }
     free_text(&text);
     finish_name_table(&builder, &output);
     if (output.has_failed) PyErr_NoMemory();
-    PyObject *result = PyErr_Occurred() ? NULL : PyBytes_FromStringAndSize((char *)output.data, output.size);
+    PyObject *result = PyErr_Occurred()         ? NULL
+                       : output.size > max_size ? Py_NewRef(Py_None)
+                                                : PyBytes_FromStringAndSize((char *)output.data, output.size);
     free(output.data);
     return result;
 }
