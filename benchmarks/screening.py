@@ -11,11 +11,11 @@ import csv
 import os
 import random
 import resource
+import string
 import subprocess
 import sys
 import time
 from collections import Counter, defaultdict
-from collections.abc import Iterator
 from pathlib import Path
 
 import numpy as np
@@ -42,12 +42,14 @@ def list_stored_names(site_count: int, document_count: int) -> dict[tuple[str, s
     return holders
 
 
-def list_edits(word: str) -> Iterator[str]:
-    for index in range(len(word) + 1) if len(word) >= MIN_EDITED_LENGTH else ():
+def list_edits(word: str) -> list[str]:
+    edits = []
+    for index in range(len(word) + 1):
         start, end = word[:index], word[index:]
-        yield from (start + end[1:], start + end[1:2] + end[:1] + end[2:])
-        for letter in "abcdefghijklmnopqrstuvwxyz":
-            yield from (start + letter + end, start + letter + end[1:])
+        edits += [start + end[1:], start + end[1:2] + end[:1] + end[2:]]
+        for letter in string.ascii_lowercase:
+            edits += [start + letter + end, start + letter + end[1:]]
+    return [each for each in edits if max(len(each), len(word)) >= MIN_EDITED_LENGTH]
 
 
 def write_customers(path: Path, options: argparse.Namespace) -> set[tuple[int, Holder]]:

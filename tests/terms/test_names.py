@@ -49,6 +49,7 @@ CASES = [
     ("王小明", "客户王小明的账户", EXACT),
     ("김 민수", "김민수는", EXACT),
     ("Maria Rossi", "Maria Rosi", FUZZY),
+    ("Maria Rosi", "Maria Rossi", FUZZY),
     ("Maria Rossi", "Mariah Rossi", FUZZY),
     ("Maria Rossi", "maria rsosi", FUZZY),
     ("Maria Rossi", "Russi, Maria A.", FUZZY),
@@ -141,7 +142,7 @@ def test_edits_agree_with_the_edit_distance(shard):
     for word in words[::8]:
         names, candidates = encode_names([f"Olga {word}"]), find_candidates(shard, [f"Olga {word}"])
         for index, other in enumerate(words):
-            is_near = len(word) >= 5 and measure_distance(word, other) == 1
+            is_near = max(len(word), len(other)) >= 5 and measure_distance(word, other) == 1
             expected = EXACT if word == other else FUZZY if is_near else 0
             assert (match_names(f"Olga {other}", names)[0], index in candidates) == (expected, bool(expected))
 

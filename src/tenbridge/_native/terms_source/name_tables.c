@@ -17,10 +17,12 @@ static void add_key(const KeyOutput *output, uint64_t hash, const Word *first, c
     append_bytes(output->keys, &key, sizeof key);
 }
 
-/* Adds each deletion, transposition, substitution and insertion in the concatenation of [first, stop). */
+/* Adds each deletion, transposition, substitution and insertion in the concatenation of [first, stop), if the longer
+ * of the two words has MIN_EDITED_LENGTH letters. */
 static void add_edits(const KeyOutput *output, const Word *first, const Word *stop) {
     JoinedWords joined = join_words(first, stop);
-    if (joined.digit_count || joined.length < MIN_EDITED_LENGTH) return;
+    if (joined.digit_count || joined.length + 1 < MIN_EDITED_LENGTH) return;
+    bool is_long = joined.length >= MIN_EDITED_LENGTH;
     const FoldingTable *folding = output->folding;
     uint32_t letters[MAX_NAME_CHARACTERS], alphabet[MAX_ALPHABET_SIZE], *end = letters;
     for (const Word *word = first; word < stop; end += word->length, word++) memcpy(end, word->characters, word->length * sizeof *end);
@@ -31,9 +33,10 @@ static void add_edits(const KeyOutput *output, const Word *first, const Word *st
             if (next < end && *letter == *next) continue;
             uint64_t extended = hash_word(folding, prefix, letter, letter + 1);
             add_key(output, hash_word(folding, extended, next, end), first, stop, EDIT_KEY, 0);
-            if (next < end) add_key(output, hash_word(folding, extended, next + 1, end), first, stop, EDIT_KEY, 0);
+            if (next < end && is_long) add_key(output, hash_word(folding, extended, next + 1, end), first, stop, EDIT_KEY, 0);
         }
         if (next == end) return;
+        if (!is_long) continue;
         add_key(output, hash_word(folding, prefix, next + 1, end), first, stop, EDIT_KEY, 0);
         if (next + 1 == end || next[0] == next[1]) continue;
         uint32_t swapped[] = {next[1], next[0]};
