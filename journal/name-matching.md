@@ -26,5 +26,6 @@ Of the rest, half is the sequential read and its lookups. The benchmark's refere
 ## Rules that trials changed
 
 - A space counts as an edit since the labelled pairs missed `DeLuca`, `MC DONALD` and `Abdulrahman`. Joining on both sides would match `Ann Abel` with `Anna Bel`, so only one side may join.
+- A four-letter word may gain a letter, so that `Rosi` finds `Rossi` as `Rossi` finds `Rosi`. That adds `Sarah` for `Sara`, and `Erica` for `Eric`.
 - The first limit was 2 KiB of names. Folding can turn one character into 18 Arabic letters, whose edits would have made a table of tens of megabytes. The limit is now on the table.
 - The benchmark's IBANs shared account numbers across bank codes, which gave 20,000 correct notices on the terminal. Beyond 50 lines they now go to a file.
