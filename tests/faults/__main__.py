@@ -42,6 +42,7 @@ def parse_arguments():
         "--searchers", type=int, default=2, help="per gateway; each sends up to 3 searches/s"
     )
     workload.add_argument("--large-k", action="store_true", help="add overlapping searches with k >= 64")
+    workload.add_argument("--cursors", action="store_true", help="add searches that follow their cursors")
     workload.add_argument("--full-recall", action="store_true", help="the consortium has recall_target=1")
     workload.add_argument("--abstaining-sites", type=int, default=0, help="so many opt out of training")
     workload.add_argument("--min-cutovers", type=int, default=1)
@@ -147,6 +148,7 @@ async def record_history(arguments, cluster, injector):
         may_fail_searches,
         arguments.large_k,
         arguments.shards if arguments.spares else 0,
+        has_cursors=arguments.cursors,
     )
     with Recorder(arguments.output_directory, parameters) as recorder:
         await record_run(cluster, injector, recorder, arguments.seed, arguments.duration, size)

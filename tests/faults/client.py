@@ -43,6 +43,11 @@ class RecordingClient:
         record = self._create_gateway_record("search", site, request, url)
         return await self._send(record, "POST", "/v1/search", site.tokens["analyst"], timeout_s, json=request)
 
+    async def search_page(self, site, request, walk, cursor):
+        record = self._create_gateway_record("page", site, request | {"walk": walk})
+        token, body = site.tokens["analyst"], request | {"cursor": cursor}
+        return await self._send(record, "POST", "/v1/search", token, get_client_timeout_s(request), json=body)
+
     async def search_batch(self, site, requests, url):
         """Send `requests` in one HTTP request, and record each entry of its results as a search."""
         batch = self._create_gateway_record("search_batch", site, {}, url)

@@ -45,6 +45,7 @@ class WorkloadSize:
     has_large_k: bool
     # The number of shards per site, if their replicas are to move.
     moved_shard_count: int = 0
+    has_cursors: bool = False
 
 
 class DocumentWorkload:

@@ -10,6 +10,7 @@ from tests.faults.audit import is_site_healthy, poll_until, read_everything, wai
 from tests.faults.case_workload import CaseWorkload
 from tests.faults.client import RecordingClient
 from tests.faults.condition_workload import ConditionWorkload
+from tests.faults.cursor_workload import CursorWorkload
 from tests.faults.document_workload import DocumentWorkload
 from tests.faults.erasure_workload import ErasureWorkload
 from tests.faults.history import Record
@@ -42,6 +43,8 @@ async def record_run(cluster, injector: FaultInjector, recorder, seed, duration_
         workloads = [documents, models, conditions, access, cases, flags]
         if workload_size.may_fail_searches:
             workloads += [policies, erasures]
+        if workload_size.has_cursors:
+            workloads.append(CursorWorkload(client, random.Random(f"{seed}/cursors"), documents))
         moves = None
         if shard_count := workload_size.moved_shard_count:
             workloads.append(

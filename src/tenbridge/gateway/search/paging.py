@@ -6,7 +6,9 @@ its own hits, and never a score (journal/search-cursor.md).
 
 import binascii
 import zlib
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable
+from itertools import compress
+from operator import attrgetter
 
 import msgspec
 from msgspec import Struct
@@ -32,10 +34,15 @@ _NO_HITS = ListedHits()
 
 
 class ListPosition(Struct, array_like=True, gc=False, forbid_unknown_fields=True):
-    """The progress of `hits` or `identifier_hits`. `last_score` is that of the previous page's last hit."""
+    """The progress of `hits` or `identifier_hits`. `last_score` is that of the previous page's last hit.
 
-    listed: dict[str, ListedHits] = {}
+    Few cursors are used, so that page's hits stay in `last_sites` and `last_hashes` until one is.
+    """
+
+    listed: dict[str, ListedHits]
     last_score: float | None = None
+    last_sites: list[str] | None = None
+    last_hashes: list[bytes] | None = None
 
 
 class Cursor(Struct, array_like=True, gc=False, forbid_unknown_fields=True):
@@ -48,6 +55,8 @@ class Cursor(Struct, array_like=True, gc=False, forbid_unknown_fields=True):
     scoring_digest: int = 0
 
 
+_START = (ListPosition({}), ListPosition({}))
+_get_site, _get_id, _is_exhaustive = map(attrgetter, ("site", "id", "is_exhaustive"))
 _encode_cursor = msgspec.msgpack.Encoder().encode
 _decode_cursor = msgspec.msgpack.Decoder(Cursor).decode
 _encode_json = msgspec.json.Encoder(order="deterministic").encode
@@ -67,6 +76,10 @@ class Page:
         try:
             content = binascii.a2b_base64(encoded_cursor.encode().translate(_STANDARD), strict_mode=True)
             self.cursor = _decode_cursor(content)
+            for position in self.cursor.positions:
+                hashes = zip(position.last_sites or (), position.last_hashes or (), strict=True)
+                position.listed = _add_hashes(position.listed, hashes)
+                position.last_sites = position.last_hashes = None
         except ValueError:
             raise InvalidRequestError("cursor is not the next_cursor of a search") from None
         if self.cursor.request_digest != _compute_request_digest(request):
@@ -124,63 +137,64 @@ class Page:
     def _skip_hits(
         self, outcome: Outcome, ranking: list[DetailedHit], position: ListPosition, last_score: float
     ) -> list[DetailedHit]:
-        kept_hits, new_ids = [], []
+        kept_hits, new_hashes = [], []
         for hit in ranking:
             site = outcome.covered_sites[hit[0]]
             if hit[2] > last_score + SCORE_TOLERANCE and site in self.cursor.exhaustive_sites:
-                new_ids.append((site, hit[1]))
+                new_hashes.append((site, id_hashes.hash_id(hit[1])))
             else:
                 kept_hits.append(hit)
-        position.listed = _add_ids(position.listed, new_ids)
+        position.listed = _add_hashes(position.listed, new_hashes)
         return kept_hits
 
 
 def create_next_cursor(
-    request: SearchRequest, page: Page | None, outcome: Outcome, index: int, lists: Sequence[list[Hit]]
+    request: SearchRequest,
+    page: Page | None,
+    outcome: Outcome,
+    index: int,
+    hits: list[Hit],
+    identifier_hits: list[Hit] | None,
 ) -> str | None:
-    """`lists` holds `hits` and `identifier_hits`. Return None after the last page.
+    """Return None after the last page.
 
     A missing site gets one further page, so that a client's loop ends even if the site stays down.
     """
-    hit_count = max(map(len, lists))
+    hit_count, failures = max(len(hits), len(identifier_hits or ())), outcome.failures
     is_full = hit_count == request.k or (page is not None and page.has_skipped_hits)
-    if not is_full and not (hit_count and set(outcome.failures.values()) - {"refused"}):
+    if not is_full and not (hit_count and set(failures.values()) - {"refused"}):
         return None
-    positions = []
-    for position, hits in zip(page.cursor.positions if page else _START, lists, strict=True):
-        if not hits:
-            positions.append(position if page and page.has_skipped_hits else ListPosition(position.listed))
-        elif request.group_by is None:
-            listed = _add_ids(position.listed, [(hit.site, hit.id) for hit in hits])
-            positions.append(ListPosition(listed, hits[-1].score))
-        else:
-            positions.append(ListPosition(_add_groups(position.listed, hits, outcome)))
-    exhaustive_sites = [
-        site
-        for site, site_hits in zip(outcome.covered_sites, outcome.site_hits, strict=True)
-        if site_hits.is_exhaustive and site not in outcome.failures
-    ]
+    position, identifier_position = page.cursor.positions if page else _START
+    if identifier_hits:
+        identifier_position = _advance_position(identifier_position, identifier_hits, request, outcome)
+    exhaustive_sites = list(compress(outcome.covered_sites, map(_is_exhaustive, outcome.site_hits)))
     cursor = Cursor(
         outcome.record.active.version,
         _compute_request_digest(request),
-        (positions[0], positions[1]),
-        exhaustive_sites,
+        (_advance_position(position, hits, request, outcome) if hits else position, identifier_position),
+        [site for site in exhaustive_sites if site not in failures] if failures else exhaustive_sites,
         _compute_scoring_digest(outcome.batch, index) if exhaustive_sites else 0,
     )
     return binascii.b2a_base64(_encode_cursor(cursor), newline=False).translate(_URL_SAFE).decode()
 
 
-_START = (ListPosition(), ListPosition())
+def _advance_position(
+    position: ListPosition, hits: list[Hit], request: SearchRequest, outcome: Outcome
+) -> ListPosition:
+    if request.group_by is not None:
+        return ListPosition(_add_groups(position.listed, hits, outcome))
+    hashes = list(map(id_hashes.hash_id, map(_get_id, hits)))
+    return ListPosition(position.listed, hits[-1].score, list(map(_get_site, hits)), hashes)
 
 
-def _add_ids(listed: dict[str, ListedHits], ids: Iterable[tuple[str, str]]) -> dict[str, ListedHits]:
-    hashes: dict[str, bytes] = {}
-    for site, document_id in ids:
-        hashes[site] = hashes.get(site, b"") + id_hashes.hash_id(document_id)
+def _add_hashes(listed: dict[str, ListedHits], hashes: Iterable[tuple[str, bytes]]) -> dict[str, ListedHits]:
+    hashes_by_site: dict[str, list[bytes]] = {}
+    for site, id_hash in hashes:
+        hashes_by_site.setdefault(site, []).append(id_hash)
     listed = listed.copy()
-    for site, site_hashes in hashes.items():
+    for site, site_hashes in hashes_by_site.items():
         earlier = listed.get(site, _NO_HITS)
-        listed[site] = ListedHits(earlier.id_hashes + site_hashes, earlier.cases)
+        listed[site] = ListedHits(b"".join([earlier.id_hashes, *site_hashes]), earlier.cases)
     return listed
 
 
@@ -188,14 +202,14 @@ def _add_groups(listed: dict[str, ListedHits], hits: list[Hit], outcome: Outcome
     """A hit stands for its case, or else for its record. A site that does not group lists chunks."""
     site_hits = dict(zip(outcome.covered_sites, outcome.site_hits, strict=True))
     cases: dict[str, list[tuple[str, bool]]] = {}
-    ids = []
+    hashes = []
     for hit in hits:
         documents, is_ungrouped = site_hits[hit.site].documents, site_hits[hit.site].is_ungrouped
         if documents and (group := get_group(decode_document(documents[hit.id]))):
             cases.setdefault(hit.site, []).append(group)
         else:
-            ids.append((hit.site, hit.id if is_ungrouped else get_record_id(hit.id)))
-    listed = _add_ids(listed, ids)
+            hashes.append((hit.site, id_hashes.hash_id(hit.id if is_ungrouped else get_record_id(hit.id))))
+    listed = _add_hashes(listed, hashes)
     for site, site_cases in cases.items():
         earlier = listed.get(site, _NO_HITS)
         listed[site] = ListedHits(earlier.id_hashes, (*earlier.cases, *site_cases))
