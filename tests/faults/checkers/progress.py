@@ -12,6 +12,7 @@ MIN_SUCCESS_RATES = {"search": 2, "get": 1, "put": 0.5, "delete": 0.1, "bulk_put
 GENERAL_STATUSES = {NO_RESPONSE, 200, 202, 429, 503}
 OTHER_STATUSES = {
     "get": {404},
+    "page": {409},
     "round": {404},
     "start_round": {409},
     "finalize": {409},

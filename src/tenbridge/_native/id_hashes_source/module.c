@@ -7,27 +7,31 @@
 
 _Static_assert(__BYTE_ORDER__ == __ORDER_LITTLE_ENDIAN__, "a hash is stored as its low bytes");
 
-enum { HASH_BYTES = 6, MIN_SLOT_COUNT = 1 << 12, SLOTS_PER_HASH = 4, MAX_ROWS_WITH_GIL = 50000 };
+enum { HASH_BYTES = 6, MIN_SLOT_COUNT = 1 << 12, SLOTS_PER_HASH = 2, FILTER_BITS_PER_SLOT = 32, MAX_ROWS_WITH_GIL = 50000 };
 
 /* As in protocol/chunk_ids.py. */
 static const char CHUNK_MARKER[] = "#chunk=";
 
-static inline uint64_t mix_bits(uint64_t value) {
-    value = (value ^ value >> 32) * UINT64_C(0xd6e8feb86659fd93);
-    value = (value ^ value >> 32) * UINT64_C(0xd6e8feb86659fd93);
-    return value ^ value >> 32;
+static inline uint64_t mix_words(uint64_t left, uint64_t right) {
+    unsigned __int128 product = (unsigned __int128)(left ^ UINT64_C(0xd6e8feb86659fd93)) * (right ^ UINT64_C(0x9e3779b97f4a7c15));
+    return (uint64_t)product ^ (uint64_t)(product >> 64);
 }
 
+static inline uint64_t load_bytes(const char *bytes, size_t count) {
+    uint64_t word = 0;
+    memcpy(&word, bytes, count);
+    return word;
+}
+
+/* Two loads, which may overlap, cover the last 16 bytes. */
 static inline uint64_t hash_id(const char *id, size_t size) {
-    uint64_t hash = mix_bits(size), word = 0;
-    if (size < sizeof word) {
-        for (size_t i = 0; i < size; i++) word = word << 8 | (uint8_t)id[i];
-    } else {
-        for (size_t offset = 0; offset + sizeof word < size; offset += sizeof word)
-            memcpy(&word, id + offset, sizeof word), hash = mix_bits(hash ^ word);
-        memcpy(&word, id + size - sizeof word, sizeof word);
-    }
-    return mix_bits(hash ^ word) >> (64 - 8 * HASH_BYTES);
+    const char *end = id + size;
+    uint64_t hash = 0, left = 0, right = 0;
+    for (; end - id > 16; id += 16) hash = mix_words(load_bytes(id, 8), load_bytes(id + 8, 8) ^ hash);
+    if (size >= 8) left = load_bytes(end - id >= 8 ? id : end - 8, 8), right = load_bytes(end - 8, 8);
+    else if (size >= 4) left = load_bytes(id, 4), right = load_bytes(end - 4, 4);
+    else if (size) left = load_bytes(id, 1) << 8 | load_bytes(id + size / 2, 1), right = load_bytes(end - 1, 1);
+    return mix_words(mix_words(left, right ^ hash), size) & ((UINT64_C(1) << 8 * HASH_BYTES) - 1);
 }
 
 static inline size_t measure_record_id(const char *id, size_t size) {
@@ -43,9 +47,10 @@ static PyObject *bind_hash_id(PyObject *Py_UNUSED(module), PyObject *id) {
     return content ? PyBytes_FromStringAndSize((const char *)&(uint64_t){hash_id(content, size)}, HASH_BYTES) : NULL;
 }
 
-/* Open addressing. A slot holds a hash plus 1. Another site chooses the hashes, so `seed` is secret. */
+/* Open addressing. A slot holds a hash plus 1. Another site chooses the hashes, so `seed` is secret.
+ * `filter` has a bit for the low bits of each hash. It is so sparse that a test costs the same for any number of them. */
 typedef struct {
-    uint64_t *slots, seed;
+    uint64_t *slots, *filter, filter_mask, seed;
     int shift;
 } HashSet;
 
@@ -57,11 +62,13 @@ static inline uint64_t *find_slot(const HashSet *set, uint64_t hash) {
 
 static bool fill_hash_set(HashSet *set, const char *hashes, size_t count) {
     set->shift = __builtin_clzll(Py_MAX(SLOTS_PER_HASH * count, MIN_SLOT_COUNT) - 1);
-    if (!(set->slots = calloc((UINT64_MAX >> set->shift) + 1, sizeof *set->slots))) return false;
+    size_t slot_count = (UINT64_MAX >> set->shift) + 1, bit_count = FILTER_BITS_PER_SLOT * slot_count;
+    if (!(set->slots = calloc(slot_count + bit_count / 64, sizeof *set->slots))) return false;
+    set->filter = set->slots + slot_count, set->filter_mask = bit_count - 1;
     for (size_t i = 0; i < count; i++) {
-        uint64_t hash = 0;
-        memcpy(&hash, hashes + i * HASH_BYTES, HASH_BYTES);
+        uint64_t hash = load_bytes(hashes + i * HASH_BYTES, HASH_BYTES);
         *find_slot(set, hash) = hash + 1;
+        set->filter[(hash & set->filter_mask) / 64] |= UINT64_C(1) << hash % 64;
     }
     return true;
 }
@@ -73,7 +80,7 @@ typedef struct {
 } Rows;
 
 /* Returns the number of bits that it has cleared. */
-static size_t clear_rows(const Rows *rows, const HashSet *set) {
+static size_t clear_rows(const Rows *restrict rows, const HashSet *restrict set) {
     const uint64_t *offsets = rows->offsets.buf;
     uint8_t *liveness = rows->liveness.buf;
     size_t count = 0;
@@ -83,7 +90,8 @@ static size_t clear_rows(const Rows *rows, const HashSet *set) {
             if (row >= rows->row_count || offsets[row] > offsets[row + 1] || offsets[row + 1] > (size_t)rows->bytes.len) continue;
             const char *id = (const char *)rows->bytes.buf + offsets[row];
             size_t size = offsets[row + 1] - offsets[row];
-            if (*find_slot(set, hash_id(id, rows->matches_records ? measure_record_id(id, size) : size)))
+            uint64_t hash = hash_id(id, rows->matches_records ? measure_record_id(id, size) : size);
+            if (set->filter[(hash & set->filter_mask) / 64] >> hash % 64 & 1 && *find_slot(set, hash))
                 liveness[base / 8] &= ~(1 << row % 8), count++;
         }
     }
