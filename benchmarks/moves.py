@@ -8,11 +8,13 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
+import numpy as np
+
 from benchmarks.api import ClusterApi
 from benchmarks.arguments import add_executable_argument, parse_count, parse_positive
 from benchmarks.cluster import LocalCluster
 from benchmarks.interfaces import SITE, open_client
-from benchmarks.interference.traffic import Traffic, format_outcomes
+from benchmarks.interference.traffic import Outcome, Traffic, format_outcomes
 from benchmarks.preparation import prepare_cluster, read_preparation, run_round, wait_until_settled
 from benchmarks.profiles import Dataset
 from benchmarks.run import configure_process
@@ -26,6 +28,7 @@ REPAIR_DELAY_S = 10
 POLL_INTERVAL_S = 0.5
 STEADY_DURATION_S = 10
 RESIZE_TIMEOUT_S = 3_600
+WINDOW_S = 5
 DISK_PROBE_BYTES = 1 << 30
 
 
@@ -55,6 +58,19 @@ class MoveTimeline:
         ]
         ends = " ".join(f"{stage}={end_s:.1f}" for stage, end_s in stages)
         return f"  stages end at: {ends} s; end estimated at each quarter: {' '.join(estimates)} s"
+
+
+def describe_windows(outcomes: list[Outcome]) -> str:
+    start_time = min(each.due_time for each in outcomes)
+    windows = defaultdict(list)
+    for each in outcomes:
+        windows[(each.due_time - start_time) // WINDOW_S].append(each)
+    cells = [
+        "{:.0f}/{:.0f}".format(*np.percentile([1e3 * each.latency_s for each in window], [50, 99]))
+        + (f"!{count}" if (count := sum(bool(each.failure) for each in window)) else "")
+        for _, window in sorted(windows.items())
+    ]
+    return f"  search p50/p99 ms and !failures per {WINDOW_S} s: {' '.join(cells)}"
 
 
 def measure_disk_rate(directory: Path) -> float:
@@ -161,7 +177,7 @@ def main() -> None:
                 searches, puts = format_outcomes(traffic.searches), format_outcomes(traffic.puts)
                 print(f"{step}: searches {searches}; puts {puts}")
                 if step != "steady":
-                    print(timeline.describe_move(), flush=True)
+                    print(timeline.describe_move(), describe_windows(traffic.searches), sep="\n", flush=True)
     finally:
         local.stop()
 

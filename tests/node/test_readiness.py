@@ -1,6 +1,5 @@
 import asyncio
-import math
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 from tenbridge.node.builds import term_indexing
 from tenbridge.node.search import readiness
@@ -9,7 +8,7 @@ from tenbridge.node.search import readiness
 def test_returning_node_needs_a_smaller_backlog_than_a_serving_one(monkeypatch):
     monkeypatch.setattr(readiness, "SAMPLE_INTERVAL_S", 0)
     replica, shards = Mock(), Mock()
-    replica.log.lease.granted_expiry, replica.rows.live_count = math.inf, 10_000_000
+    replica.rows.live_count = 10_000_000
     shards.serving_replicas = [replica]
     monitor = readiness.ReadinessMonitor(shards)
 
@@ -29,7 +28,9 @@ def test_returning_node_needs_a_smaller_backlog_than_a_serving_one(monkeypatch):
 def test_only_builds_of_a_snapshots_rows_share_one_thread(monkeypatch, tmp_path):
     monkeypatch.setattr(term_indexing.os, "sched_getaffinity", lambda pid: range(4))
     replicas = {shard: Mock() for shard in range(3)}
-    maintenance = term_indexing.TermMaintenance(Mock(replicas=replicas), tmp_path)
+    maintenance = term_indexing.TermMaintenance(
+        Mock(replicas=replicas, serving_replicas=replicas.values()), tmp_path, Mock()
+    )
     running_jobs, concurrent_counts = set(), []
 
     async def run_job(jobs, plan_job, executor):
@@ -52,3 +53,23 @@ def test_only_builds_of_a_snapshots_rows_share_one_thread(monkeypatch, tmp_path)
 
     monkeypatch.setattr(term_indexing, "_run_job", run_job)
     asyncio.run(run_builds())
+
+
+def test_only_a_moving_replicas_refill_is_charged_to_the_background_budget(monkeypatch, tmp_path):
+    voter, learner, pacer = Mock(), Mock(), AsyncMock()
+    shards = Mock(replicas={0: voter, 1: learner}, serving_replicas=[voter])
+    maintenance = term_indexing.TermMaintenance(shards, tmp_path, pacer)
+
+    def set_pending_bytes(replica, byte_count):
+        replica.terms.get_view.return_value = Mock(pending_parts=[Mock(start=0)], pending_bytes=byte_count)
+
+    async def run_job(jobs, plan_job, executor):
+        set_pending_bytes(jobs.replica, 300)
+
+    monkeypatch.setattr(term_indexing, "_run_job", run_job)
+    for jobs in maintenance._jobs:
+        set_pending_bytes(jobs.replica, 500)
+        jobs.replica.rows.row_count = 100
+        jobs.start_refill()
+        asyncio.run(maintenance._run_build(jobs))
+    pacer.pace_step.assert_awaited_once_with(200, 0.25)

@@ -43,9 +43,11 @@ def replica(tmp_path, monkeypatch):
 
 async def start_maintenance(replica, directory):
     shards = SimpleNamespace(
-        replicas={0: replica}, attach_terms=lambda _, terms: setattr(replica, "terms", terms)
+        replicas={0: replica},
+        serving_replicas=[replica],
+        attach_terms=lambda _, terms: setattr(replica, "terms", terms),
     )
-    maintenance, tasks = term_indexing.TermMaintenance(shards, directory), TaskSet()
+    maintenance, tasks = term_indexing.TermMaintenance(shards, directory, pacer=None), TaskSet()
     await maintenance.start(tasks)
     return maintenance, tasks
 

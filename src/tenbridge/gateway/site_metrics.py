@@ -15,7 +15,7 @@ Sample = tuple[Sequence[object], float]
 
 _REPLICA_GAUGES = {
     "is_leader": "1 while the replica leads its shard",
-    "is_voter": "1 while the replica has recovered and votes in its shard",
+    "is_voter": "1 while the replica keeps up with its shard, and votes in it",
     "caught_up": "1 while the replica keeps up with its shard's log",
     "applied_index": "Index of the last log entry that the replica has applied",
 }

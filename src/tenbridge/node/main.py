@@ -29,13 +29,13 @@ from tenbridge.node.documents.restore import RestoreService
 from tenbridge.node.documents.service import DocumentService
 from tenbridge.node.maintenance.erasure import ErasureService
 from tenbridge.node.maintenance.erasure_pass import Eraser
+from tenbridge.node.maintenance.health import NodeHealth
 from tenbridge.node.maintenance.hosting import ShardHosting
 from tenbridge.node.maintenance.leadership import LeadershipBalancer
 from tenbridge.node.maintenance.placement_control import PlacementController
 from tenbridge.node.maintenance.placement_reports import PlacementReporter
 from tenbridge.node.maintenance.repair import DatabaseRepair, restart_process
 from tenbridge.node.maintenance.scrubbing import VectorScrubber
-from tenbridge.node.maintenance.stalls import StallMonitor
 from tenbridge.node.search.service import SearchService
 from tenbridge.node.state.data_loss import DataLossGuard
 from tenbridge.node.state.feature_level import FeatureLevelService
@@ -125,12 +125,12 @@ async def _run_services(
     # An erasure waits for snapshot transfers.
     snapshot_timeout_s = min(settings.rollout_timeout_s, settings.erasure_deadline_s)
     for replica in shards.replicas.values():
-        replica.log.core.recovery.require_generation(config.min_generation)
+        replica.log.require_generation(config.min_generation)
         replica.log.transfers.pace_chunk = budget.create_pacer(snapshot_timeout_s).pace_step
     models = NodeModels(network, consortium, directory / "models", budget)
     verifier = Verifier(consortium.signing_public_key)
     slots = VersionSlots(shards, models, verifier, directory, settings)
-    terms = TermMaintenance(shards, directory / "terms")
+    terms = TermMaintenance(shards, directory / "terms", budget.create_pacer(settings.rollout_timeout_s))
     await asyncio.gather(slots.start(tasks), terms.start(tasks))
     worker = WorkerClient(config.name, tasks)
     loss_guard = DataLossGuard(network, shards, tasks)
@@ -146,8 +146,8 @@ async def _run_services(
     sharing = SegmentSharing(
         network, shards, slots.directory, budget.create_pacer(settings.rollout_timeout_s)
     )
-    stalls = StallMonitor(shards, slots, backfill, worker, tasks)
-    sharing.is_build_stalled = stalls.is_build_stalled
+    health = NodeHealth(shards, slots, backfill, worker, tasks)
+    sharing.is_build_stalled = health.is_build_stalled
     assignments = AssignmentSharing(network, shards, slots.directory, worker)
     indexes = IndexMaintenance(shards, models, sampler, worker, sharing, assignments, tasks)
     eraser = Eraser(shards, slots, indexes, terms, sharing, directory)
@@ -176,8 +176,8 @@ async def _run_services(
     reloader.callbacks += [training.apply_config, training_policy.apply_config]
     activities = {"in a training round": training.is_training, "exporting a backup": backups.is_exporting}
     reporter = PlacementReporter(network, hosting, shards, slots, control, activities, erasure, tasks)
-    StatusService(network, shards, slots, backfill, embedder, indexes, erasure, monitor, stalls, reporter)
-    leadership = LeadershipBalancer(shards, slots, stalls, tasks)
+    StatusService(network, shards, slots, backfill, embedder, indexes, erasure, monitor, health, reporter)
+    leadership = LeadershipBalancer(shards, health, tasks)
     VectorScrubber(shards, tasks)
     repair = DatabaseRepair(network, shards, tasks, stop_requested.set)
 

@@ -12,8 +12,8 @@ from tenbridge.node.builds.backfill import Backfill
 from tenbridge.node.builds.embedding import RowEmbedder
 from tenbridge.node.builds.segments import IndexMaintenance
 from tenbridge.node.maintenance.erasure import ErasureService
+from tenbridge.node.maintenance.health import Impairment, NodeHealth
 from tenbridge.node.maintenance.placement_reports import PlacementReporter
-from tenbridge.node.maintenance.stalls import StallMonitor
 from tenbridge.node.state.shards import LocalShards, ShardReplica
 from tenbridge.node.state.versions import VersionSlots
 from tenbridge.operations.metrics import ProcessMonitor
@@ -54,7 +54,7 @@ class StatusService:
         indexes: IndexMaintenance,
         erasure: ErasureService,
         monitor: ProcessMonitor,
-        stalls: StallMonitor,
+        health: NodeHealth,
         reporter: PlacementReporter,
     ) -> None:
         self._name = network.identity.name
@@ -64,7 +64,7 @@ class StatusService:
         self._backfill = backfill
         self._embedder = embedder
         self._indexes = indexes
-        self._stalls = stalls
+        self._health = health
         self._reporter = reporter
         self._erasure = erasure
         self._monitor = monitor
@@ -165,17 +165,19 @@ class StatusService:
             },
             stalls=self._list_stalls(),
             placement=self._reporter.create_report() if self._site.placement.is_moving else None,
-            stalled_versions=[each.version for each in models if self._stalls.is_build_stalled(each.sha256)],
+            stalled_versions=[each.version for each in models if self._health.is_build_stalled(each.sha256)],
         )
 
     def _list_stalls(self) -> list[str]:
-        stalls = []
-        if self._shards.has_slow_disk:
+        stalls, health = [], self._health
+        if Impairment.DISK_SLOW in (impairments := health.assess_node()):
             stalls.append("has a disk that is much slower than those of its peers")
-        if self._stalls.is_encoder_stalled():
+        if Impairment.ENCODER_STALLED in impairments:
             stalls.append("has an encoder process that makes no progress")
-        replicas = self._shards.replicas
-        if shards := [shard for shard, each in replicas.items() if self._stalls.is_term_index_stalled(each)]:
+        replicas = self._shards.replicas.values()
+        if shards := [
+            each.shard for each in replicas if Impairment.TERMS_STALLED in health.assess_replica(each)
+        ]:
             stalls.append(f"cannot extend the term index of shards {shards}; check its disk and its log")
         return stalls
 
@@ -187,7 +189,7 @@ class StatusService:
         for shard, replica in self._shards.replicas.items():
             if reason is not None and replica.log.is_leader and replica.state.recovery.refuses_writes:
                 problems.append(f"shard {shard} {replica.state.recovery.describe_refusal()}")
-            if replica.log.state == ReplicaState.OUTDATED:
+            if replica.get_state() == ReplicaState.OUTDATED:
                 problems.append(f"its copy of shard {shard} predates a loss of data; replace this node")
             if replica.state.directory.is_marked_corrupt():
                 problems.append(f"the database of shard {shard} is corrupt")
@@ -196,17 +198,17 @@ class StatusService:
         return problems
 
     def _get_replica_status(self, replica: ShardReplica) -> ReplicaStatus:
-        status = replica.log.get_status()
+        status, state = replica.log.get_status(), replica.get_state()
         directory = replica.state.directory
         is_damaged = directory.is_marked_corrupt() or directory.has_quarantined_database
         tail, generation = replica.unapplied_tail, replica.log.generation
         has_record = replica.record is not None and get_generation(replica.state.applied_term) == generation
         return ReplicaStatus(
             shard=replica.shard,
-            state=status.state,
+            state=state,
             configuration=status.configuration,
             is_leader=status.is_leader,
-            caught_up=status.caught_up and replica.verify_history(),
+            caught_up=state.is_current,
             awaited_peers=list(status.awaited_peers),
             applied_index=status.applied_index,
             has_history=replica.log.has_history

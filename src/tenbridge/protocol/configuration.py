@@ -99,15 +99,26 @@ def find_configuration(payload: bytes) -> Configuration | None:
 
 
 class ReplicaState(StrEnum):
+    """The first that applies. The log decides all but `LAGGING` and `UNVERIFIED`, which the node adds."""
+
     # Awaits the replies of the recovery exchange, and neither votes nor serves.
     RECOVERING = "recovering"
     # Its disk predates a loss of data in its shard.
     OUTDATED = "outdated"
-    # Lacks entries that it may have acknowledged before its start.
-    CATCHING_UP = "catching_up"
     # The newest configuration that it knows does not list it.
     UNLISTED = "unlisted"
+    # Lacks entries that it may have acknowledged before its start.
+    CATCHING_UP = "catching_up"
+    # Has not confirmed within the last lease that it has applied every committed entry.
+    LAGGING = "lagging"
+    # Neither a gateway nor a serving peer has confirmed that its disk was not rolled back.
+    UNVERIFIED = "unverified"
     # A learner, or in staging.
     LEARNER = "learner"
     FOLLOWER = "follower"
     LEADER = "leader"
+
+    @property
+    def is_current(self) -> bool:
+        """Whether the replica keeps up with its shard. Only a lease permits a read."""
+        return self in (ReplicaState.LEARNER, ReplicaState.FOLLOWER, ReplicaState.LEADER)

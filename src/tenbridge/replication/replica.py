@@ -172,6 +172,10 @@ class Replica:
         return self.core.generation
 
     @property
+    def entry_generation(self) -> int:
+        return self.core.get_entry_generation()
+
+    @property
     def last_position(self) -> Position:
         return self.core.log.get_position(self.core.log.last_index)
 
@@ -195,6 +199,27 @@ class Replica:
     @property
     def has_slow_disk(self) -> bool:
         return self.core.disk_lag.has_repeated_lag(read_clock())
+
+    @property
+    def has_recent_disk_lag(self) -> bool:
+        return self.core.disk_lag.has_recent_lag(read_clock())
+
+    def set_writable(self, is_writable: bool) -> None:
+        """It only guides the choice of a leader."""
+        self.core.is_writable = is_writable
+
+    def set_first_payload(self, payload: bytes) -> None:
+        """Set the payload of the first entry of each term that this replica leads."""
+        self.core.first_payload = payload
+
+    def require_generation(self, min_generation: int) -> None:
+        self.core.recovery.require_generation(min_generation)
+
+    def require_nonempty_log(self) -> None:
+        self.core.recovery.require_nonempty_log()
+
+    def find_term_indexes(self, term: int) -> range:
+        return self.core.log.find_term_indexes(term)
 
     def lacks_entry(self, position: Position) -> bool:
         """Return whether the committed entry at `position` is absent, and no later generation says so."""

@@ -11,6 +11,7 @@ from contextlib import nullcontext
 from functools import partial
 from pathlib import Path
 
+from tenbridge.background_budget import TaskPacer
 from tenbridge.clock import read_clock
 from tenbridge.encoder.folding import get_folding_table
 from tenbridge.node.state.backlog import MAX_BUSY_BACKLOG_BYTES, count_backlog_bytes
@@ -87,7 +88,8 @@ class _ShardJobs:
 class TermMaintenance:
     """Shards build concurrently. The node runs one merge at a time, beside the builds."""
 
-    def __init__(self, shards: LocalShards, directory: Path) -> None:
+    def __init__(self, shards: LocalShards, directory: Path, pacer: TaskPacer) -> None:
+        self._pacer = pacer
         self._jobs = [_ShardJobs(replica) for replica in shards.replicas.values()]
         self._shards = shards
         self._directory = directory
@@ -161,8 +163,16 @@ class TermMaintenance:
     async def _run_build(self, jobs: _ShardJobs, purged_rows: RowSnapshot | None = None) -> bool:
         """Return whether there was a job, as the other `_run` methods do."""
         is_limited = purged_rows is None and jobs.is_refilling()
-        async with self._refill_semaphore if is_limited else nullcontext(), jobs.build_lock:
-            return await _run_job(jobs, partial(jobs.plan_build, purged_rows), self._build_executor)
+        async with self._refill_semaphore if is_limited else nullcontext():
+            earlier_view = jobs.replica.terms.get_view()
+            async with jobs.build_lock:
+                has_job = await _run_job(jobs, partial(jobs.plan_build, purged_rows), self._build_executor)
+            if is_limited and jobs.replica not in self._shards.serving_replicas:
+                # The build reads documents under the GIL, which the searches of the node's other shards need.
+                byte_count = max(earlier_view.pending_bytes - jobs.replica.terms.get_view().pending_bytes, 0)
+                total_bytes = sum(each.replica.terms.get_view().pending_bytes for each in self._jobs)
+                await self._pacer.pace_step(byte_count, byte_count / max(total_bytes + byte_count, 1))
+        return has_job
 
     async def _run_merge(self, jobs: _ShardJobs, may_compact: bool) -> bool:
         async with self._merge_lock:

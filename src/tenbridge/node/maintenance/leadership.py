@@ -6,10 +6,8 @@ A leader embeds its shard's writes, so a site that has all leaders on one node w
 import asyncio
 
 from tenbridge.clock import read_clock
-from tenbridge.node.maintenance.stalls import StallMonitor
-from tenbridge.node.state.backlog import BacklogMonitor
+from tenbridge.node.maintenance.health import BLOCKS_LEADERSHIP, BLOCKS_WRITES, NodeHealth
 from tenbridge.node.state.shards import LocalShards, ShardReplica
-from tenbridge.node.state.versions import VersionSlots
 from tenbridge.protocol.configuration import ReplicaState
 from tenbridge.service import TaskSet
 
@@ -23,13 +21,9 @@ TRANSFER_POLL_INTERVAL_S = 0.01
 
 
 class LeadershipBalancer:
-    def __init__(
-        self, shards: LocalShards, slots: VersionSlots, stalls: StallMonitor, tasks: TaskSet
-    ) -> None:
+    def __init__(self, shards: LocalShards, health: NodeHealth, tasks: TaskSet) -> None:
         self._shards = shards
-        self._slots = slots
-        self._stalls = stalls
-        self._backlog = BacklogMonitor(shards)
+        self._health = health
         self._passed_check_counts = dict.fromkeys(shards.replicas, 0)
         self._failed_check_counts = dict.fromkeys(shards.replicas, 0)
         self._task = tasks.run_periodically(
@@ -45,9 +39,9 @@ class LeadershipBalancer:
             await asyncio.sleep(TRANSFER_POLL_INTERVAL_S)
 
     async def _update_leaderships(self) -> None:
-        self._backlog.take_sample()
         for shard, replica in self._shards.replicas.items():
-            replica.log.core.is_writable = is_writable = self._can_accept_writes(replica)
+            is_writable = not self._health.assess_replica(replica) & BLOCKS_WRITES
+            replica.log.set_writable(is_writable)
             self._failed_check_counts[shard] = 0 if is_writable else self._failed_check_counts[shard] + 1
             if self._failed_check_counts[shard] >= RESIGNATION_CHECK_COUNT:
                 replica.log.resign_to_writable_follower()
@@ -63,21 +57,9 @@ class LeadershipBalancer:
 
     def _is_candidate(self, replica: ShardReplica) -> bool:
         """Whether `replica` is the preferred leader, and a follower that could accept writes at once."""
-        if not replica.log.is_preferred_leader or replica.log.state != ReplicaState.FOLLOWER:
-            return False
-        is_slow = self._shards.has_slow_disk or replica.log.core.disk_lag.has_recent_lag(read_clock())
-        is_ready = replica.log.is_caught_up and replica.record is not None and not is_slow
-        return is_ready and self._can_accept_writes(replica)
-
-    def _can_accept_writes(self, replica: ShardReplica) -> bool:
-        """Before the site's first model, no replica is a better leader than another."""
         return (
-            (replica.record is None or replica.record.active.sha256 in self._slots.encoders)
-            and not self._stalls.is_encoder_stalled()
-            # Its writes would lack the building version's vectors, so no peer's build would stay complete.
-            and not self._stalls.is_loading_stalled()
-            and replica.terms.get_view().is_searchable
-            and not self._stalls.is_term_index_stalled(replica)
-            and not self._backlog.is_disk_bound
-            and not replica.state.directory.is_marked_corrupt()
+            replica.log.is_preferred_leader
+            and replica.get_state() == ReplicaState.FOLLOWER
+            and replica.record is not None
+            and not self._health.assess_replica(replica) & BLOCKS_LEADERSHIP
         )

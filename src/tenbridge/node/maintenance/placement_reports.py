@@ -5,6 +5,7 @@ from collections.abc import Callable, Mapping
 
 from tenbridge.node.maintenance.erasure import ErasureService
 from tenbridge.node.maintenance.hosting import ShardHosting
+from tenbridge.node.search.readiness import MAX_RETURN_PENDING_ROWS
 from tenbridge.node.state.rollout import SiteControl
 from tenbridge.node.state.shards import LocalShards, ShardReplica
 from tenbridge.node.state.versions import VersionSlots
@@ -57,11 +58,7 @@ class PlacementReporter:
 
     def _describe_replica(self, replica: ShardReplica, indexed_digests: set[str]) -> ReplicaReport:
         record = self._shards.record
-        if (
-            record is None
-            or replica.record is None
-            or not (replica.log.is_caught_up and replica.verify_history())
-        ):
+        if record is None or replica.record is None or not replica.get_state().is_current:
             return ReplicaReport("documents", replica.log.transfers.download_fraction or 0.0)
         stages = [
             self._find_stage(replica, model, model.sha256 in indexed_digests) for model in record.models
@@ -79,7 +76,9 @@ class PlacementReporter:
             return "vectors", 0.0
         if not index.is_complete(replica.shard, rows):
             return "vectors", 1 - index.count_missing_rows(replica.shard, rows) / max(rows.live_count, 1)
-        if not terms.is_searchable:
+        # All voters of a shard can be exchanged within seconds, and a search first indexes the pending rows.
+        is_learner = replica not in self._shards.serving_replicas
+        if not terms.is_searchable or (is_learner and terms.pending_row_count > MAX_RETURN_PENDING_ROWS):
             return "terms", max(1 - terms.pending_row_count / max(rows.row_count, 1), 0.0)
         if not is_indexed:
             return "segments", 0.0

@@ -28,17 +28,17 @@ class ReadinessMonitor:
         That state lasts until the vector and term indexes lack only few rows.
         """
         if (now := read_clock()) - self._sample_time >= SAMPLE_INTERVAL_S:
-            self._sample_time, self._is_catching_up = now, not self._can_serve_quickly(now)
+            self._sample_time, self._is_catching_up = now, not self._can_serve_quickly()
         return self._is_catching_up
 
-    def _can_serve_quickly(self, now: float) -> bool:
+    def _can_serve_quickly(self) -> bool:
         record, replicas = self._shards.record, self._shards.serving_replicas
         if not replicas or record is None or (index := self._shards.get_index(record.active.sha256)) is None:
             return False
         for replica in replicas:
-            if now >= replica.log.lease.granted_expiry or not index.is_complete(replica.shard, replica.rows):
+            if not replica.get_state().is_current or not index.is_complete(replica.shard, replica.rows):
                 return False
-            if not replica.terms.get_view().is_searchable or not replica.verify_history():
+            if not replica.terms.get_view().is_searchable:
                 return False
         unindexed_count = sum(replica.rows.live_count for replica in replicas) - index.indexed_row_count
         if self._is_catching_up and (

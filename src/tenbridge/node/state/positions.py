@@ -62,7 +62,7 @@ class PositionService:
         return {
             shard: replica.state.term_history.last_entry
             for shard, replica in self._shards.replicas.items()
-            if replica.log.is_caught_up and replica.verify_history() and not replica.may_have_unrecorded_loss
+            if replica.get_state().is_current and not replica.may_have_unrecorded_loss
         }
 
     def _needs_peer_positions(self) -> bool:

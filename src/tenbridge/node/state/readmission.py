@@ -31,7 +31,7 @@ class ReadmissionService:
         """All replicas join together, because the process then restarts."""
         generations: dict[ShardReplica, int] = {}
         for replica in self._shards.replicas.values():
-            if replica.log.state == ReplicaState.OUTDATED and (
+            if replica.get_state() == ReplicaState.OUTDATED and (
                 entry := await _find_last_entry(replica, replica.log.last_position.term)
             ):
                 request = ContinuationRequest(replica.shard, entry, self._shards.generation.number)
@@ -48,7 +48,7 @@ class ReadmissionService:
         # A restore changes the database without a log entry.
         if replica is None or request.restore_time_ms != self._shards.generation.number:
             return 0
-        generation = replica.log.core.get_entry_generation()
+        generation = replica.log.entry_generation
         own_entry = await _find_last_entry(replica, entry.term)
         return generation if own_entry is not None and own_entry.extends(entry) else 0
 
@@ -56,7 +56,7 @@ class ReadmissionService:
 async def _find_last_entry(replica: ShardReplica, term: int) -> EntryId | None:
     """Include the entries that are not applied: a shard without a majority commits none."""
     applied_entry = replica.state.term_history.find_last_entry(term)
-    if not (indexes := replica.log.core.log.find_term_indexes(term)):
+    if not (indexes := replica.log.find_term_indexes(term)):
         return applied_entry
     if applied_entry is not None:
         return applied_entry._replace(log_index=indexes[-1])

@@ -23,6 +23,7 @@ from tenbridge.index.version_index import VersionIndex
 from tenbridge.node.state.generation import SiteGeneration
 from tenbridge.node.state.log_tail import LogTail, summarize_log_tail
 from tenbridge.node.state.snapshot import NodeSnapshot, ReplicaSnapshot
+from tenbridge.protocol.configuration import ReplicaState
 from tenbridge.protocol.data_loss import EntryId
 from tenbridge.protocol.feature_levels import require_finalised_level
 from tenbridge.protocol.generations import GENERATION_DURATION_MS, get_generation
@@ -73,7 +74,7 @@ class ShardReplica:
         # The newest committed entry that each gateway has seen. Gateways may have seen different histories.
         self.witnessed_entries: dict[str, EntryId] = {}
         state.hidden_records.retention_s = log.barrier_wait_s
-        log.core.first_payload = encode_command(StartTermCommand(1 + secrets.randbits(62)))
+        log.set_first_payload(encode_command(StartTermCommand(1 + secrets.randbits(62))))
         self._initial_tail = summarize_log_tail(self._applied_position, log.storage.scan_unapplied_entries())
 
     @property
@@ -84,6 +85,14 @@ class ShardReplica:
     def unapplied_tail(self) -> LogTail:
         """The entries that were unapplied at the node's start, until all are applied or replaced."""
         return self._initial_tail if self._applied_position < self._initial_tail.last_position else LogTail()
+
+    def get_state(self) -> ReplicaState:
+        """Status, routing advice, leadership and moves all follow this state."""
+        if not (state := self.log.state).is_current:
+            return state
+        if not self.log.is_caught_up:
+            return ReplicaState.LAGGING
+        return state if self.verify_history() else ReplicaState.UNVERIFIED
 
     def verify_history(self) -> bool:
         """Return whether documents may be served, although the disk may have been rolled back.
@@ -265,7 +274,7 @@ class LocalShards:
             replica.state.on_loss_status_change = replica.log.storage.request_flush
             if replica.state.directory.has_quarantined_database:
                 # If every replica is quarantined, the shard must stay unavailable and not start empty.
-                replica.log.core.recovery.require_nonempty_log()
+                replica.log.require_nonempty_log()
         network.register_callback(REPLICATE, self._receive_payload)
         network.watch_sender_clocks(self.host.observe_clock)
         self._follow_placement()
@@ -282,10 +291,6 @@ class LocalShards:
             if peer.name != name:
                 peer.on_disconnect = self.host.report_disconnect
                 peer.connect()
-
-    @property
-    def has_slow_disk(self) -> bool:
-        return any(replica.log.has_slow_disk for replica in self.replicas.values())
 
     def get_snapshot(self) -> NodeSnapshot:
         """The first call after a change creates the snapshot, so applying an entry does not."""
