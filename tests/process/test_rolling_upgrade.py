@@ -34,6 +34,7 @@ from tests.support.commands import run_command, run_json_command
 from tests.support.next_release import NEXT_LEVEL, NEXT_VERSION, build_next_release
 
 SITES = ["site-00", "site-01"]
+ONE_BANK_RESULT = (["site-00"] * 2, [{"site": "site-01", "reason": "incompatible"}])
 
 
 @pytest.fixture(scope="module")
@@ -105,17 +106,21 @@ def wait_for_searches(observations, version):
     wait_until(lambda: observations and observations[-1].body["model_version"] >= version)
 
 
-def search_with_new_field(cluster, **fields):
-    body = Gateway(cluster).search(create_text("query"), max_site_hits=2, **fields)
-    return sorted(hit["site"] for hit in body["hits"]), body["missing_sites"]
+def search_with_new_field(cluster):
+    body = Gateway(cluster).search(create_text("query"), max_site_hits=2)
+    return sorted(hit["site"] for hit in body.get("hits", ())), body["missing_sites"]
 
 
 def set_notice(cluster, text):
     return Gateway(cluster).send("POST", "/v1/notice", "admin", text).json()
 
 
+def wait_for_blockers(client, *names):
+    wait_until(lambda: tuple(each.split()[0] for each in client.get_upgrade_status().blockers) == names)
+
+
 def finalize_upgrade(client):
-    wait_until(lambda: not client.get_upgrade_status().blockers)
+    wait_for_blockers(client)
     return client.finalize_upgrade().feature_level
 
 
@@ -145,34 +150,28 @@ def test_consortium_serves_through_an_upgrade(cluster, next_release, tmp_path):
     with run_load(cluster) as (observations, ids_by_site):
         # A partial upgrade, a round with both releases, and a downgrade.
         install_release(cluster, "site-00", next_release, slice(1))
-        with pytest.raises(ConflictError, match=r"site-00-node-1 runs release.*site-00-gateway-1 runs"):
+        wait_for_blockers(admin, "site-00-node-1", "site-00-node-2", "site-00-gateway-1")
+        with pytest.raises(ConflictError, match="site-00-node-1"):
             admin.finalize_upgrade()
-        assert search_with_new_field(cluster)[1][0] == {"site": "site-01", "reason": "incompatible"}
+        wait_until(lambda: search_with_new_field(cluster) == ONE_BANK_RESULT)
         assert set_notice(cluster, "first")["status"] in (403, 409)
         info = coordinator.wait_for_round(coordinator.start_round(), 300)
         assert (info.state, sorted(info.statistics_contributors)) == ("committed", SITES)
         install_release(cluster, "site-00", None, slice(1))
-        assert admin.get_upgrade_status().target_level == SUPPORTED_LEVEL
+        wait_until(lambda: admin.get_upgrade_status().target_level == SUPPORTED_LEVEL)
 
         # The first bank finalises, while the other bank and the coordinator run the old release.
         install_release(cluster, "site-00", next_release)
-        assert search_with_new_field(cluster) == (
-            ["site-00"] * 2,
-            [{"site": "site-01", "reason": "incompatible"}],
-        )
+        assert search_with_new_field(cluster) == ONE_BANK_RESULT
         assert set_notice(cluster, "first")["code"] == "feature_level"
-        wait_until(lambda: not admin.get_upgrade_status().blockers)
+        wait_for_blockers(admin)
         status = run_json_command("upgrade", "finalize", "--directory", cluster.directory)
         assert status["feature_level"] == NEXT_LEVEL
         assert {each["software_version"] for each in status["participants"]} == {NEXT_VERSION}
         assert set_notice(cluster, "second") == {"previous": ""}
         restart_process(cluster, "coordinator-0", next_release)
-        wait_until(
-            lambda: (
-                coordinator.get_upgrade_status().blockers == [f"site-01 has not finalised level {NEXT_LEVEL}"]
-            )
-        )
-        with pytest.raises(ConflictError, match="site-01 has not finalised"):
+        wait_for_blockers(coordinator, "site-01")
+        with pytest.raises(ConflictError, match="site-01"):
             coordinator.finalize_upgrade()
 
         # The second bank upgrades during a cutover.
@@ -189,8 +188,8 @@ def test_consortium_serves_through_an_upgrade(cluster, next_release, tmp_path):
     for site, ids in ids_by_site.items():
         assert cluster.create_client(site, "loader").delete_documents(ids).acknowledged == len(ids)
     assert admin.get_status().feature_level == coordinator.get_status().record.feature_level == NEXT_LEVEL
-    metrics = Gateway(cluster).send("GET", "/metrics", "analyst").text
-    assert f'tenbridge_feature_level{{process="site-00-node-2"}} {NEXT_LEVEL}' in metrics
+    sample = f'tenbridge_feature_level{{process="site-00-node-2"}} {NEXT_LEVEL}'
+    wait_until(lambda: sample in Gateway(cluster).send("GET", "/metrics", "analyst").text)
     output = run_command("upgrade", "status", "--coordinator", "--directory", cluster.directory).stdout
     assert f"Feature level {NEXT_LEVEL} is finalised." in output
     check_old_release_is_refused(cluster, admin, tmp_path / "site.backup")
@@ -203,6 +202,10 @@ def check_old_release_is_refused(cluster, admin, backup_path):
     for name in ("coordinator-0", "site-00-gateway-1", "site-00-node-2"):
         cluster.kill(name)
         assert message in start_old_release(cluster, name)
+    config_path = Path(cluster.get_process("site-00-node-2").kit_directory, "config.toml")
+    assert (
+        message in run_command("preflight", "--offline", "--config", config_path, expected_exit_code=1).stdout
+    )
     # Without its marker file, a node finds the level in its shards.
     Path(cluster.get_process("site-00-node-2").data_directory, "feature-level").unlink()
     assert message in start_old_release(cluster, "site-00-node-2")

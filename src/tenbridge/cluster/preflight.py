@@ -35,6 +35,7 @@ from tenbridge.errors import ConfigurationError, TenbridgeError
 from tenbridge.node.state.placement import check_placement
 from tenbridge.protocol.method import Identity
 from tenbridge.security.tls import TrustStore
+from tenbridge.storage.feature_level import FeatureLevelFile
 from tenbridge.transport.frames import WIRE_VERSIONS, get_wire_version
 
 Config = NodeConfig | GatewayConfig | CoordinatorConfig
@@ -79,6 +80,7 @@ class Preflight:
         yield "validity", self._check_validity
         yield "private key", self._check_private_key
         yield "data directory", partial(_check_data_directory, config.data_directory)
+        yield "feature level", lambda: ("ok", f"{FeatureLevelFile(config.data_directory).level} is supported")
         if isinstance(config, NodeConfig):
             yield "stored shards", partial(self._check_stored_shards, config)
         if not isinstance(config, CoordinatorConfig) and config.audit.directory is not None:
