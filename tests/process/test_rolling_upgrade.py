@@ -12,6 +12,7 @@ import msgspec
 import pytest
 
 from tenbridge.cluster.launcher import Launcher
+from tenbridge.cluster.restore import plan_restore
 from tenbridge.cluster.rolling_restart import restart_site
 from tenbridge.errors import ConflictError, NewerDataError
 from tenbridge.protocol.feature_levels import SUPPORTED_LEVEL
@@ -147,6 +148,10 @@ def test_next_release_leaves_the_schema_of_this_level_unchanged(next_release):
 def test_consortium_serves_through_an_upgrade(cluster, next_release, tmp_path):
     admin, coordinator = cluster.create_client(role="admin"), cluster.create_coordinator_client()
     assert admin.finalize_upgrade().feature_level == SUPPORTED_LEVEL
+    request = {"backup_id": "id", "site": "site-00", "feature_level": NEXT_LEVEL}
+    assert (
+        Gateway(cluster).send("POST", "/v1/restore/start", "admin", request).json()["code"] == "feature_level"
+    )
     with run_load(cluster) as (observations, ids_by_site):
         # A partial upgrade, a round with both releases, and a downgrade.
         install_release(cluster, "site-00", next_release, slice(1))
@@ -186,7 +191,7 @@ def test_consortium_serves_through_an_upgrade(cluster, next_release, tmp_path):
 
     ScoreChecker(cluster).check_observations(observations)
     for site, ids in ids_by_site.items():
-        assert cluster.create_client(site, "loader").delete_documents(ids).acknowledged == len(ids)
+        assert len(cluster.create_client(site, "loader").read_documents(ids)) == len(ids) > 0
     assert admin.get_status().feature_level == coordinator.get_status().record.feature_level == NEXT_LEVEL
     sample = f'tenbridge_feature_level{{process="site-00-node-2"}} {NEXT_LEVEL}'
     wait_until(lambda: sample in Gateway(cluster).send("GET", "/metrics", "analyst").text)
@@ -197,12 +202,13 @@ def test_consortium_serves_through_an_upgrade(cluster, next_release, tmp_path):
 
 def check_old_release_is_refused(cluster, admin, backup_path):
     message = f"has feature_level={NEXT_LEVEL}, but this release supports only {SUPPORTED_LEVEL}"
-    with pytest.raises(NewerDataError, match="the backup has"):
-        admin.create_backup(backup_path)
+    assert admin.create_backup(backup_path).feature_level == NEXT_LEVEL
+    config_path = Path(cluster.get_process("site-00-node-2").kit_directory, "config.toml")
+    with pytest.raises(NewerDataError, match=message):
+        plan_restore(backup_path, config_path, use_coordinator=False)
     for name in ("coordinator-0", "site-00-gateway-1", "site-00-node-2"):
         cluster.kill(name)
         assert message in start_old_release(cluster, name)
-    config_path = Path(cluster.get_process("site-00-node-2").kit_directory, "config.toml")
     assert (
         message in run_command("preflight", "--offline", "--config", config_path, expected_exit_code=1).stdout
     )

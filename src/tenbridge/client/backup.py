@@ -80,6 +80,7 @@ def restore_backup(
         request = RestoreRequest(
             summary.backup_id, summary.site, _read_last_entries(file), list(keep_shards), list(discard_shards)
         )
+        request = replace(request, feature_level=summary.feature_level)
         call = create_write("POST", "/v1/restore/start", encode_json(request))
         progress = yield from session.fetch_json(call, RestoreProgress)
         file.seek(0)

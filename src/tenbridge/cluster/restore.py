@@ -41,6 +41,7 @@ from tenbridge.protocol.backup import (
     verify_backup,
 )
 from tenbridge.protocol.data_loss import DataLoss
+from tenbridge.protocol.feature_levels import require_supported_level
 from tenbridge.protocol.generations import GENERATION_DURATION_MS, get_generation
 from tenbridge.protocol.method import Empty
 from tenbridge.protocol.placement import create_placement
@@ -83,6 +84,7 @@ def plan_restore(backup_path: Path, config_path: Path, *, use_coordinator: bool 
     consortium = load_consortium(config)
     with backup_path.open("rb") as file:
         summary = verify_backup(file, check_weights=False)
+    require_supported_level(summary.feature_level, backup_path)
     site = consortium.get_site(config.site)
     if (summary.site, summary.shard_count) != (site.name, site.shard_count):
         raise ConfigurationError(
@@ -147,6 +149,7 @@ def _has_run_generation(data_directory: Path, generation: int) -> bool:
 
 def install_backup(backup_path: Path, config_path: Path, plan: RestorePlan, *, discard_data: bool) -> None:
     """Give a stopped node its shards. Its former data goes only after the whole backup has been read."""
+    require_supported_level(plan.backup.feature_level, backup_path)
     config = load_config(config_path, NodeConfig)
     site = load_consortium(config).get_site(config.site)
     shards = next((node.shards for node in site.nodes if node.name == config.name), None)

@@ -16,7 +16,7 @@ from msgspec import Meta, Struct
 from tenbridge.errors import CorruptionError
 from tenbridge.protocol.api import RequestBody
 from tenbridge.protocol.data_loss import EntryId
-from tenbridge.protocol.feature_levels import FIRST_LEVEL, require_supported_level
+from tenbridge.protocol.feature_levels import FIRST_LEVEL
 from tenbridge.protocol.method import Caller, Empty, Method
 from tenbridge.protocol.versions import Reservation, Signed
 
@@ -97,12 +97,9 @@ def read_frame(source: BinaryIO) -> tuple[Page, bytes]:
     if len(payload) != size or hashlib.sha256(payload).digest() != digest:
         raise CorruptionError(f"a backup frame of size={size} is truncated or fails its checksum")
     try:
-        page = msgspec.msgpack.decode(payload, type=Page)
+        return msgspec.msgpack.decode(payload, type=Page), header + payload
     except (ValueError, RecursionError) as error:
         raise CorruptionError(f"a backup frame holds no page: {error}") from error
-    if isinstance(page.content, ShardEntries):
-        require_supported_level(page.content.feature_level, "the backup")
-    return page, header + payload
 
 
 def read_frames(source: BinaryIO) -> Iterator[tuple[Page, bytes]]:
@@ -144,13 +141,15 @@ class BackupSummary(Struct):
     document_count: int = 0
     pair_count: int = 0
     byte_count: int = 0
+    feature_level: int = FIRST_LEVEL
 
     def add_page(self, page: Page, frame: bytes) -> None:
         self.byte_count += len(frame)
         match page.content:
             case SiteHeader(site, shard_count):
                 self.backup_id, self.site, self.shard_count = page.backup_id, site, shard_count
-            case ShardEntries(_, time, section, entries):
+            case ShardEntries(_, time, section, entries, feature_level):
+                self.feature_level = max(self.feature_level, feature_level)
                 self.earliest_time = min(self.earliest_time, time)
                 self.latest_time = max(self.latest_time, time)
                 self.document_count += len(entries) if section == "documents" else 0

@@ -7,6 +7,7 @@ from msgspec import Meta, Struct, field
 from tenbridge.protocol.api import RequestBody
 from tenbridge.protocol.data_loss import EntryId, PolicyCopy
 from tenbridge.protocol.documents import Document, StoredPair
+from tenbridge.protocol.feature_levels import FIRST_LEVEL
 from tenbridge.protocol.method import Caller, Empty, Method
 
 MAX_BACKUP_ID_LENGTH = 64
@@ -44,6 +45,7 @@ class RestoreRequest(RequestBody, frozen=True):
     keep_shards: list[int] = field(default_factory=list)
     discard_shards: list[int] = field(default_factory=list)
     revisions: list[str] = field(default_factory=list)
+    feature_level: int = FIRST_LEVEL
 
 
 class RestoreProgress(Struct, frozen=True):

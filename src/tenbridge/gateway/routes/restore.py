@@ -8,7 +8,13 @@ import msgspec
 from aiohttp import web
 from msgspec.structs import replace
 
-from tenbridge.errors import ConflictError, CorruptionError, InvalidRequestError, NewerDataError
+from tenbridge.errors import (
+    ConflictError,
+    CorruptionError,
+    FeatureLevelError,
+    InvalidRequestError,
+    NewerDataError,
+)
 from tenbridge.gateway.parsing import SLICE_BYTES, SLICE_LINES, check_query
 from tenbridge.gateway.routes.backup import BINARY_MEDIA_TYPE
 from tenbridge.gateway.writes.bodies import MAX_SMALL_BODY_BYTES, Budget, WriteAdmission
@@ -20,6 +26,7 @@ from tenbridge.protocol.backup import Page, ShardEntries, SiteHeader
 from tenbridge.protocol.data_loss import PolicyCopy
 from tenbridge.protocol.document_limits import check_id, check_metadata_size, check_stored_id, create_document
 from tenbridge.protocol.documents import Document, StoredPair, compute_digest_shard, hash_document_id
+from tenbridge.protocol.feature_levels import require_supported_level
 from tenbridge.protocol.restore import (
     IMPORT_ENTRIES,
     MAX_BACKUP_ID_LENGTH,
@@ -105,7 +112,7 @@ class RestoreRoutes:
         async with self._admission.read_request(request, request.path) as write:
             try:
                 page, _ = await asyncio.to_thread(backup.read_frame, io.BytesIO(write.body))
-            except (CorruptionError, NewerDataError) as error:
+            except CorruptionError as error:
                 raise InvalidRequestError(error.detail) from error
             if not 0 < len(page.backup_id) <= MAX_BACKUP_ID_LENGTH:
                 raise InvalidRequestError(f"backup_id must have 1 to {MAX_BACKUP_ID_LENGTH} characters")
@@ -118,6 +125,7 @@ class RestoreRoutes:
         if isinstance(content := page.content, SiteHeader):
             await self._start_restore(RestoreRequest(page.backup_id, content.site), has_positions=False)
         elif isinstance(content, ShardEntries):
+            _check_feature_level(content.feature_level)
             reference = BackupReference(page.backup_id, backup.parse_last_entry(page))
             response = await self._import_section(reference, content)
         if page.next_cursor is None:
@@ -126,6 +134,7 @@ class RestoreRoutes:
         return response
 
     async def _start_restore(self, request: RestoreRequest, *, has_positions: bool) -> RestoreProgress:
+        _check_feature_level(request.feature_level)
         if request.site != self._site.entry.name:
             raise InvalidRequestError(
                 f"the backup is of site={request.site!r}, not of {self._site.entry.name!r}"
@@ -268,6 +277,13 @@ async def _read_restore_request(request: web.Request) -> RestoreRequest:
         request, backup_id=body.backup_id, keep_shards=body.keep_shards, discard_shards=body.discard_shards
     )
     return body
+
+
+def _check_feature_level(level: int) -> None:
+    try:
+        require_supported_level(level, "the backup")
+    except NewerDataError as error:
+        raise FeatureLevelError(error.detail) from error
 
 
 def _create_shard_request(request: RestoreRequest, shard: int) -> RecoveryRequest:
