@@ -4,7 +4,7 @@ import math
 import random
 from typing import NamedTuple
 
-NODE_COUNT = 3
+REPLICA_COUNT = 3
 SHARD_COUNT = 8
 STALL_S = 0.2
 MEAN_SCAN_S = 0.0015
@@ -26,7 +26,7 @@ class SiteDelays:
 
     def __init__(self, model: SiteModel) -> None:
         self.model = model
-        self._pause_end_times = [-math.inf] * NODE_COUNT
+        self._pause_end_times = [-math.inf] * REPLICA_COUNT
 
     def compute_resume_time(self, node: int, now: float) -> float:
         """Return `now`, or the end of the node's pause."""
@@ -41,7 +41,7 @@ class SiteDelays:
         start_time, end_time = self.compute_resume_time(node, now), math.inf
         for offset, delay_s in enumerate(SHARD_ATTEMPT_DELAYS_S):
             if not offset or (self.model.stall_fraction and start_time + delay_s < end_time):
-                scan_time = self.compute_resume_time((node + offset) % NODE_COUNT, start_time + delay_s)
+                scan_time = self.compute_resume_time((node + offset) % REPLICA_COUNT, start_time + delay_s)
                 is_delayed = random.random() >= (1 - self.model.stall_fraction) ** SHARD_COUNT
                 scan_s = is_delayed * STALL_S + random.expovariate(1 / MEAN_SCAN_S)
                 end_time = min(end_time, scan_time + scan_s)

@@ -17,7 +17,7 @@ import msgspec
 import uvloop
 from cryptography.hazmat.primitives.serialization import load_pem_private_key
 
-from benchmarks.stub_delays import NODE_COUNT, SiteDelays, SiteModel
+from benchmarks.stub_delays import REPLICA_COUNT, SiteDelays, SiteModel
 from tenbridge.cluster.layout import Topology, create_layout
 from tenbridge.cluster.ports import PortReservation
 from tenbridge.cluster.state import SiteAccess
@@ -219,7 +219,7 @@ async def _serve_sites(directory: Path, site_indexes: range, model: SiteModel, b
     for index in site_indexes:
         round_trip_s = ROUND_TRIPS_S[index % len(ROUND_TRIPS_S)] if index else 0.0
         site = StubSite(f"site-{index:02}", round_trip_s, model, replies)
-        for node in range(NODE_COUNT):
+        for node in range(REPLICA_COUNT):
             config = load_config(get_config_file(directory, f"{site.name}-node-{node}"), NodeConfig)
             context = trust_store.create_context(config, server_side=True)
             # Commit c6df0b5 has a single protocol name.

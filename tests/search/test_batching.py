@@ -1,17 +1,18 @@
 import asyncio
 
 from tenbridge.clock import read_clock
-from tenbridge.gateway.search.batching import MAX_BATCH_HITS, Batcher
+from tenbridge.gateway.search.batching import BASE_INTERVAL_S, MAX_BATCH_HITS, QUEUE_DELAY_FACTOR, Batcher
 from tenbridge.gateway.search.queries import Query
 from tenbridge.protocol.api import SearchRequest
 from tenbridge.protocol.search import MAX_BATCH_QUERIES
 
 
 class Recorder:
-    def __init__(self, queue_delay_s=0.0):
+    def __init__(self, queue_delay_s=0.0, sample_count=200):
         self.batches = []
         self._batcher = Batcher(lambda queries: self.batches.append([each.request.query for each in queries]))
-        self._batcher.record_queue_delay(queue_delay_s)
+        for _ in range(sample_count):
+            self._batcher.record_queue_delay(queue_delay_s)
 
     def add_query(self, text, timeout_ms=300_000, **options):
         now = read_clock()
@@ -30,6 +31,11 @@ def test_query_waits_only_after_another_batch_and_not_beyond_its_share_of_the_ti
         assert sorted(recorder.batches[1:]) == [["b", "c"], ["urgent"]]
 
     asyncio.run(add_queries())
+
+
+def test_one_pause_does_not_lengthen_the_interval():
+    batcher = Recorder(queue_delay_s=0.2, sample_count=3)._batcher
+    assert QUEUE_DELAY_FACTOR * batcher._queue_delay_s < BASE_INTERVAL_S
 
 
 def test_batches_are_bounded_and_costly_queries_share_none():

@@ -364,6 +364,18 @@ def test_search_beyond_the_read_limit_fails_alone_and_names_the_cause(run_scenar
     run_scenario(scenario)
 
 
+@pytest.mark.parametrize("loop_lag_s", [0, 500])
+def test_only_the_lag_of_event_loops_lengthens_the_batch_interval(run_scenario, loop_lag_s):
+    async def scenario(gateway):
+        answer, delays_s = gateway.answer, []
+        gateway.answer = lambda *call: replace(answer(*call), queue_delay_s=1_000, loop_lag_s=loop_lag_s)
+        gateway.engine.batcher.record_queue_delay = delays_s.append
+        await gateway.search()
+        assert delays_s == [pytest.approx(loop_lag_s, abs=LONG_TIMEOUT_MS / 1000)]
+
+    run_scenario(scenario)
+
+
 def test_only_distant_sites_get_a_backup_which_can_answer_for_them(run_scenario):
     async def scenario(gateway):
         answer = gateway.answer

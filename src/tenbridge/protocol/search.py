@@ -252,7 +252,8 @@ class SiteReply(Struct, frozen=True, array_like=True, gc=False):
     """The site has retired every version below `active_version`.
 
     Without a `failure`, `hits` covers every shard. `record` is set when it supersedes the gateway's.
-    `queue_delay_s` is the time that the batch waited for event loops and scan threads.
+    `queue_delay_s` is the time that the batch waited for event loops and scan threads, and `loop_lag_s` the
+    part of it at this node's event loop.
     While a node `is_catching_up`, it still answers, but the site's other nodes do so faster.
     The last `refused_count` queries exceed the caller's quota, and have no hits.
     """
@@ -264,6 +265,7 @@ class SiteReply(Struct, frozen=True, array_like=True, gc=False):
     queue_delay_s: Annotated[float, Meta(ge=0)] = 0.0
     is_catching_up: bool = False
     refused_count: Annotated[int, Meta(ge=0)] = 0
+    loop_lag_s: Annotated[float, Meta(ge=0)] = 0.0
 
 
 class PingReply(Struct, frozen=True):

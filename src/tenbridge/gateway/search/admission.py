@@ -40,6 +40,11 @@ class AdmissionController:
         self._burst_start_time = self._halving_time = -math.inf
         self._reduction_time = self._reset_time = math.inf
 
+    @property
+    def is_limited(self) -> bool:
+        """Whether a standing queue has lowered the limit."""
+        return self._limit < self._max_limit
+
     def admit_query(self, now: float, user: bytes = b"") -> None:
         """Raise OverloadedError, or count a query that `release_query` must end."""
         self.check_capacity(now, user)

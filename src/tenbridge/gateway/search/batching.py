@@ -23,16 +23,21 @@ MAX_TIMEOUT_LOSS = 0.05
 # Bounds the size of a reply and the time that one batch takes from an event loop.
 MAX_BATCH_HITS = 2_000
 _SMOOTHING = 0.05
+_MAX_SAMPLE_FACTOR = 4
 
 
 class Batcher:
-    """The interval is fixed for a number of sites, unless batches queue."""
+    """The interval is fixed for a number of sites, unless batches queue for what they share.
+
+    That is an event loop or an encoder. A scan costs the same in any batch, so a wait for scan threads must
+    not lengthen the interval: larger batches would lengthen that wait in turn.
+    """
 
     def __init__(self, dispatch: Callable[[list[Query]], object]) -> None:
         self.site_count = 0
         self._dispatch = dispatch
         self._queries: dict[Scope, list[Query]] = {}
-        self.queue_delay_s = 0.0
+        self._queue_delay_s = 0.0
         self._last_flush_time = -math.inf
         self._flush_time = math.inf
         self._handle: asyncio.Handle | None = None
@@ -43,7 +48,7 @@ class Batcher:
             return
         self._queries.setdefault(query.scope, []).append(query)
         interval_s = max(
-            BASE_INTERVAL_S + INTERVAL_PER_SITE_S * self.site_count, QUEUE_DELAY_FACTOR * self.queue_delay_s
+            BASE_INTERVAL_S + INTERVAL_PER_SITE_S * self.site_count, QUEUE_DELAY_FACTOR * self._queue_delay_s
         )
         flush_time = min(self._last_flush_time + interval_s, now + MAX_TIMEOUT_LOSS * (query.deadline - now))
         if flush_time < self._flush_time - TIMER_RESOLUTION_S:
@@ -56,7 +61,9 @@ class Batcher:
                 self._handle = loop.call_later(max(flush_time - now, TIMER_RESOLUTION_S), self._flush_queries)
 
     def record_queue_delay(self, queue_delay_s: float) -> None:
-        self.queue_delay_s += _SMOOTHING * (queue_delay_s - self.queue_delay_s)
+        """Clipping keeps one pause of a process from delaying the batches that follow it."""
+        sample_s = min(queue_delay_s, _MAX_SAMPLE_FACTOR * self._queue_delay_s + BASE_INTERVAL_S)
+        self._queue_delay_s += _SMOOTHING * (sample_s - self._queue_delay_s)
 
     def _flush_queries(self) -> None:
         groups, self._queries = self._queries, {}

@@ -53,7 +53,6 @@ from tenbridge.transport.network import Network
 
 # The share of the default timeout that searches may spend in queues before some are refused.
 TARGET_DELAY_FRACTION = 0.05
-TARGET_DELAY_S = TARGET_DELAY_FRACTION * DEFAULT_TIMEOUT_MS / 1000
 # Below `MAX_WAIT_FRACTION`, so that few searches pass the cheap check and fail the later one.
 EARLY_WAIT_FRACTION = 0.15
 # Queries without own hits wait this long for the others' documents, so that one audit block serves a batch.
@@ -284,7 +283,7 @@ class SearchEngine:
             # The searches of a burst end together, so the lag returns at their deadline.
             scatter.timer_lag_s = LONG_TURN_S
         # In a standing queue, backups add more delay through their messages than they save.
-        result = scatter.send_requests(self.batcher.queue_delay_s < TARGET_DELAY_S)
+        result = scatter.send_requests(not (queries[0].admission.is_limited or self.turns.estimate_wait()))
         if scope.options.defers_documents:
             result.add_done_callback(
                 self._fetcher.schedule_fetches(scatter, batch.limits, self.routes.max_round_trip_s)
@@ -297,8 +296,7 @@ class SearchEngine:
         if outcome is None:
             return None
         outcome.stage_times = (dispatch_time, send_time, outcome.end_time, read_clock())
-        site_delay_s = outcome.measure_queue_delay(required_count)
-        self._record_batch(queries, outcome, encoder_delay_s, site_delay_s)
+        self._record_batch(queries, outcome, encoder_delay_s, required_count)
         return outcome
 
     def _record_batch(
@@ -306,13 +304,13 @@ class SearchEngine:
         queries: list[Query],
         outcome: Outcome,
         encoder_delay_s: float,
-        site_delay_s: float | None,
+        required_count: int,
     ) -> None:
         first, now = queries[0], outcome.stage_times[-1]
         cost_class, latency_s = first.classify_cost(), now - first.arrival_time
-        queue_delay_s = min(
-            encoder_delay_s + (site_delay_s or 0.0) + self._lag_meter.read_lag(now), latency_s
-        )
+        site_delay_s = outcome.measure_queue_delay(required_count)
+        own_delay_s = encoder_delay_s + self._lag_meter.read_lag(now)
+        queue_delay_s = min(own_delay_s + (site_delay_s or 0.0), latency_s)
         self._metrics.record_batch((first.arrival_time, *outcome.stage_times), queue_delay_s, outcome)
         # A query that has changed its class since admission has waited in another class's queue.
         if site_delay_s is not None and (
@@ -325,7 +323,8 @@ class SearchEngine:
             else:
                 first.admission.record_batch(len(queries), queue_delay_s, latency_s, now)
             if cost_class is CostClass.SHORT and first.scope.sites is None:
-                self.batcher.record_queue_delay(queue_delay_s + self.turns.estimate_wait())
+                shared_delay_s = own_delay_s + outcome.measure_loop_lag(required_count)
+                self.batcher.record_queue_delay(shared_delay_s + self.turns.estimate_wait())
 
 
 def _resolve_futures(futures: "dict[int, asyncio.Future[Any]]", outcome: Outcome | None) -> None:
@@ -340,4 +339,6 @@ def _create_admission(cost_class: CostClass) -> AdmissionController:
             TARGET_DELAY_FRACTION * DEFAULT_EXACT_TIMEOUT_MS / 1000, MAX_ADMITTED_EXACT_QUERIES
         )
     min_limit = MIN_LIMIT if cost_class is CostClass.SHORT else MIN_LONG_LIMIT
-    return AdmissionController(TARGET_DELAY_S, MAX_ADMITTED_QUERIES, min_limit)
+    return AdmissionController(
+        TARGET_DELAY_FRACTION * DEFAULT_TIMEOUT_MS / 1000, MAX_ADMITTED_QUERIES, min_limit
+    )

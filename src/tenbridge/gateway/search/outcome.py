@@ -88,6 +88,11 @@ class Outcome:
         delays_s += [math.inf for failure in self.failures.values() if failure == "overloaded"]
         return sorted(delays_s)[required_count - 1] if len(delays_s) >= required_count else None
 
+    def measure_loop_lag(self, required_count: int) -> float:
+        """Return the longest lag of an event loop, likewise without the sites beyond the minimum coverage."""
+        lags_s = sorted([self.replies[site].loop_lag_s for site in self.covered_sites])[:required_count]
+        return lags_s[-1] if lags_s else 0.0
+
     def _merge_hits(self, batch: QueryBatch, searched: list[str], shard_count: int) -> None:
         failures = self.results.failures
         self.covered_sites = [site for site in searched if site not in failures]
