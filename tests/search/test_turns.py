@@ -113,7 +113,7 @@ def test_lagging_gateway_gives_up_early_only_on_a_foreign_site_that_it_does_not_
 ):
     scatters, send_requests = [], scatter.Scatter.send_requests
     monkeypatch.setattr(
-        scatter.Scatter, "send_requests", lambda each: scatters.append(each) or send_requests(each)
+        scatter.Scatter, "send_requests", lambda *call: scatters.append(call[0]) or send_requests(*call)
     )
 
     async def run_search():
