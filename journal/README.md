@@ -32,6 +32,7 @@ The causes of fixed bugs are in [`bugs/`](bugs/README.md).
 - [Erasure](erasure.md)
 - [From 1,800 to 3,000 queries/s on one machine](exchange-cost.md)
 - [Failure scenarios on real processes](failure-scenarios.md)
+- [Training on analysts' feedback](feedback.md)
 - [Exact numbers in range filters](filter-keys.md)
 - [The gateway's flat fan-out and batch interval](flat-fan-out.md)
 - [A frozen backbone under a federated head](frozen-backbone.md)
@@ -120,6 +121,7 @@ The causes of fixed bugs are in [`bugs/`](bugs/README.md).
 - [Recovery of document vectors from scores](vector-recovery.md)
 - [Where vectors live, and who embeds them](vector-storage.md)
 - [Changing a shard's voters](voter-changes.md)
+- [Watches](watches.md)
 - [Web console](web-console.md)
 - [Where the time goes at 400M documents](where-the-time-goes.md)
 - [Wire versions](wire-versions.md)

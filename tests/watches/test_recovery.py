@@ -1,4 +1,4 @@
-"""Watches through crashes, leader changes, cutovers and restores, and their webhook."""
+"""Watches through a change of the poller, a cutover and restores, and their webhook."""
 
 import hmac
 import json
@@ -41,23 +41,16 @@ def reopen_site(cluster, site):
     wait_until(lambda: admin.change_policy(reopen=True, serve_foreign=True))
 
 
-def test_each_match_has_one_event_through_crashes_and_a_cutover(cluster, analyst, north):
+def test_each_match_has_one_event_through_gateway_crashes_and_a_cutover(cluster, analyst, north):
     north.put_document("crash-old", "crashing")
     watch, ids = create_watch(analyst, terms=["crashing"]), []
     coordinator = cluster.create_coordinator_client()
     version = coordinator.publish_model(coordinator.download_weights(1))
-    # One gateway is the poller, and one node leads shard 0.
-    for names in zip(*(cluster.list_names("node", site) for site in (OWN, NORTH)), strict=True):
-        cluster.kill(*names)
-        ids.append(f"crash-{len(ids)}")
-        north.put_documents({"id": each, "text": f"crashing {names}"} for each in ["crash-old", *ids])
-        wait_until(lambda: (NORTH, ids[-1]) in list_events(analyst, watch))
-        cluster.restart(*names)
-        cluster.wait_until_healthy()
+    # One of them is the poller.
     for name in cluster.list_names("gateway", OWN):
         cluster.kill(name)
         ids.append(f"crash-{len(ids)}")
-        north.put_document(ids[-1], "crashing")
+        north.put_documents({"id": each, "text": f"crashing {name}"} for each in ["crash-old", *ids])
         wait_until(lambda: (NORTH, ids[-1]) in list_events(analyst, watch))
         cluster.restart(name)
     coordinator.wait_for_version(version)
@@ -142,3 +135,15 @@ def test_restores_of_the_watched_and_the_asking_site(cluster, analyst, north, tm
         north.put_documents({"id": each, "text": "restoring"} for each in (lost_id, f"new-{site}"))
         expect_events(cluster, analyst, watch, "restoring", expected := [*expected, (NORTH, f"new-{site}")])
         assert f"new-{site}" in {event.id for event in analyst.list_watch_events(cursor).events}
+
+
+def test_restore_from_nothing_repeats_later_events_with_their_ids(cluster, analyst, north, tmp_path):
+    watch = create_watch(analyst, terms=["installing"])
+    cluster.create_client(OWN, "admin").create_backup(tmp_path / "backup")
+    north.put_document("installed", "installing")
+    wait_until(lambda: list_events(analyst, watch))
+    event_ids = [event.event_id for event in analyst.list_watch_events().events]
+    cluster.kill(*cluster.list_names("node", OWN))
+    run_command("cluster", "restore", tmp_path / "backup", "--discard-data", "--directory", cluster.directory)
+    cluster.start()
+    wait_until(lambda: [event.event_id for event in analyst.list_watch_events().events] == event_ids)

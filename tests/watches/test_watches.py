@@ -5,7 +5,8 @@ import asyncio
 import pytest
 
 from tenbridge import AsyncClient
-from tenbridge.errors import InvalidRequestError, NotFoundError
+from tenbridge.errors import InvalidRequestError, LimitExceededError, NotFoundError
+from tenbridge.protocol.watches import MAX_BASELINE_MATCHES
 from tests.security.support import open_http_client
 from tests.support import LocalCluster
 from tests.support.waiting import wait_until
@@ -212,6 +213,16 @@ def test_block_delays_events_and_keeps_the_creation_time(cluster, analyst, north
     wait_until(lambda: get_delays(analyst, early) == get_delays(analyst, late) == {})
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the site has not kept the replaced text")
+def test_rewrite_before_a_late_baseline_gives_no_event(cluster, analyst, north, north_admin):
+    north.put_document("rewritten", "belated")
+    north_admin.change_policy(block_sites=[OWN])
+    watch = analyst.create_watch(terms=["belated"])
+    north.put_document("rewritten", "belated, again")
+    north_admin.change_policy(unblock_sites=[OWN])
+    expect_events(cluster, analyst, watch, "belated", [], [NORTH])
+
+
 def test_withheld_field_is_reported_until_it_is_released(cluster, analyst, north, north_admin):
     watch = analyst.create_watch(terms=["customs"], filter={"site": NORTH, "country": "DE"})
     north.put_document("german", "customs", {"country": "DE"})
@@ -280,6 +291,21 @@ def test_watched_site_audits_the_watch_and_its_matches(cluster, analyst, north):
         (OWN, ["audited-old"]),
         (OWN, ["audited-new"]),
     ]
+
+
+def test_watch_with_too_many_existing_matches_is_refused_or_reported(cluster, analyst, north):
+    north.put_documents(
+        {"id": f"common-{index}", "text": "common"} for index in range(MAX_BASELINE_MATCHES + 1)
+    )
+    try:
+        watch = analyst.create_watch(terms=["common"])
+    except LimitExceededError as error:
+        assert NORTH in error.detail
+        assert analyst.list_watches() == []
+    else:
+        wait_until(lambda: get_delays(analyst, watch) == {NORTH: "too_broad"})
+    narrow = create_watch(analyst, terms=["common", "narrow"])
+    expect_events(cluster, analyst, narrow, "common narrow", [], [NORTH])
 
 
 def test_outage_of_a_watched_site(cluster, analyst):

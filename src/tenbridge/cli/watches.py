@@ -84,7 +84,7 @@ def list_events(
     cursor: Annotated[str | None, typer.Option(help="Print only the events after an earlier run.")] = None,
     as_json: JsonFlag = False,
 ) -> None:
-    """Print the events of your watches, oldest first."""
+    """Print the time (UTC), watch id, site and document id of each of your events, oldest first."""
     with connection.open_gateway("analyst") as client:
         page = client.list_watch_events(cursor)
         events = page.events
@@ -94,8 +94,13 @@ def list_events(
     if as_json:
         print_json(msgspec.structs.replace(page, events=events))
         return
-    rows = [(_format_time(event.detected_at), event.watch_id, event.site, event.id) for event in events]
-    print_table(("detected (UTC)", "watch id", "site", "id"), rows)
+    # `print_table` takes half a millisecond per row.
+    rows = (
+        (_format_time(each.detected_at), each.watch_id, each.site, each.id.replace("\n", "\\n"))
+        for each in events
+    )
+    if events:
+        print_text("\n".join(map("  ".join, rows)))
     print_diagnostic(f"Later events: --cursor {page.next_cursor}")
 
 

@@ -303,7 +303,7 @@ LIST_WATCH_EVENTS = Method(
     "list_watch_events", EventPageQuery, list[tuple[int, OwnedEvent]], Caller.OWN_GATEWAY, bulk=True
 )
 SYNC_POLLER = Method("sync_poller", PollerRequest, PollerReply, Caller.OWN_GATEWAY, bulk=True)
-# Returns once a watch with the given number, or a later one, has been added.
+# Served by any replica of shard 0. Returns once it has a watch with at least the given number.
 AWAIT_WATCH = Method("await_watch", int, Empty, Caller.OWN_GATEWAY)
 UPDATE_LANE = Method("update_lane", LaneUpdate, Empty, Caller.OWN_GATEWAY, bulk=True)
 # Takes the sequence of the last event that the webhook has received.

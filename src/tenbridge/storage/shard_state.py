@@ -163,6 +163,7 @@ class ShardState:
         self.on_snapshot: Callable[[], None] = lambda: None
         self.on_change: Callable[[], None] = lambda: None
         self.on_control_change: Callable[[], None] = lambda: None
+        self.on_watch_change: Callable[[], None] = lambda: None
         self.on_loss_status_change: Callable[[], None] = lambda: None
         self.hidden_records = HiddenRecords()
         self.directory = DatabaseDirectory(directory)
@@ -252,6 +253,8 @@ class ShardState:
             self.store.commit(index, term)
         self.applied_index, self.applied_term = index, term
         self.on_change()
+        if isinstance(command, WatchCommand):
+            self.on_watch_change()
         if is_control_change:
             self.on_control_change()
         if loss_status != self._get_loss_status():

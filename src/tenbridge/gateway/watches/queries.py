@@ -4,6 +4,7 @@ import msgspec
 from msgspec.structs import replace
 
 from tenbridge.errors import InvalidRequestError
+from tenbridge.protocol.feature_levels import encode_message
 from tenbridge.protocol.search import Selection
 from tenbridge.protocol.watch_api import WatchedSearch
 from tenbridge.protocol.watches import StoredWatch, WatchQuery
@@ -29,4 +30,4 @@ def encode_query(watch: StoredWatch) -> bytes:
     selection = replace(
         selection, group_by_case=False, possible_phrases=(), possible_clauses=(), possible_identifiers=()
     )
-    return msgspec.msgpack.encode(WatchQuery(watch.number, selection, identifiers, watch.origin))
+    return encode_message(WatchQuery(watch.number, selection, identifiers, watch.origin))

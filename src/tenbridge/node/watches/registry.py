@@ -52,6 +52,9 @@ class WatchRegistry:
         # The term in which this node last heard from the poller, or else began to wait for it, and when.
         self._poller_contact = (-1, 0.0)
         self._changed = asyncio.Event()
+        if 0 in shards.replicas:
+            # An idle poller may still wait at a former leader.
+            shards.replicas[0].state.on_watch_change = self._notify_waiters
         network.register(methods.ADD_WATCH, self._add_watch)
         network.register(methods.DELETE_WATCH, self._delete_watch)
         network.register(methods.LIST_WATCHES, self._list_watches)
@@ -188,10 +191,7 @@ class WatchRegistry:
 
     async def _commit_command(self, caller: Identity, command: WatchCommand) -> int:
         self._require_intact_state(caller)
-        try:
-            result: int = await self._replica.commit_command(command)
-        finally:
-            self._notify_waiters()
+        result: int = await self._replica.commit_command(command)
         return result
 
     def _notify_waiters(self) -> None:

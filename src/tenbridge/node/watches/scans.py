@@ -126,7 +126,7 @@ class WatchScanService:
         cursors: list[ShardCursor] | None,
         start_times_ms: dict[int, int] | None,
     ) -> list[ShardMatches]:
-        contents = {digest: partial(bytes, page.content) for digest, page in pages.items()}
+        contents = {digest: page.encode_page for digest, page in pages.items()}
         # A baseline ends with the rows that its first scan saw.
         shard_cursors = {
             shard: cursor

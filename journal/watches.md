@@ -1,0 +1,74 @@
+# Watches
+
+## The problem
+
+An analyst had to repeat a search to learn that another bank had added a case. A watch must give exactly one event for each document that *starts*
+to match, through crashes, restores and outages, and must stay at the asking bank. Two things are hard: knowing that a document matched before, although
+its old text is erased, and knowing what "before" means at a bank that was unreachable.
+
+## Options
+
+Only the last was built. The others failed on a requirement, not on a measurement.
+
+| Option | Why not |
+|---|---|
+| Repeat each search, and compare the hits | Costs one search per watch and interval, however idle the bank is. Top k hides matches. It needs a model version, so it stops at cutovers. |
+| Percolate at the watched bank when a put is applied | Puts other banks' state in every shard's log, and their matching on the write path |
+| Keep each overwritten text, and compare old with new | Doubles the cost of an overwrite. An erasure, or a restore that renumbers rows, takes the old text away, and gives false events. |
+| **Poll new rows, and keep the set of known records at the asking bank** | |
+
+The set holds a digest of each record that matched at the creation (the *baseline*), and of each that has had an event. Recording a match is then idempotent,
+and **positions are only an optimisation**. That one property replaces several mechanisms. A new poller, a restored shard, another shard count, a widened share
+filter and a newly released field all simply scan again from an earlier row or from row 0.
+
+## Decisions
+
+- **A gateway polls, not shard 0's leader.** I first designed it on the leader, which needs no election. But nodes need not reach other banks' nodes, and do not
+  follow their placements. So the log holds a session id, and refuses the updates of a replaced poller.
+- **One position per site and purpose, not per watch.** A watch may join only if the position is not ahead of its baseline. Baselines and polls alternate in one task, and a join
+  rewinds to the position at the baseline's start. Watches without a purpose have their own position, so that `require_purpose` delays only them.
+- **Positions are encrypted** under the site id. Row numbers would show a bank's size and its rate of private writes. The key also covers the released fields and the share
+  filter, so a policy change invalidates the position, which is the rescan that it needs.
+- **Each put logs its time.** A bank that answers late splits its matches by that time. The poller converts the creation time with the offset of the bank's last reply,
+  so the banks' clocks need not agree. A first version counted from 0.25 s after the creation for every bank. Writing the checker showed that a slow but healthy bank then
+  gives an event for a rewrite *during* the creation. Now the leader records which banks were failing, and waits 0.5 s for those and 4 s for the others. The threshold follows that wait.
+- **Quota:** one query per new watch, and one per reply with matches. Charging every poll would have used 60 queries a minute of an idle bank's quota.
+- **Watched nodes cache pages of 256 watches by digest.** A name is 8 KB of hashes, so 3,000 names would be 24 MB per poll.
+- **One native probe per page** rules out watches, and `RowMatcher` decides the rest. The pages' name tables are joined, so names take one call too.
+
+## Measurements
+
+`python -m benchmarks.watches`, 7,000 accounts and 3,000 names, one node with 8 shards, on a machine with a load average of 25 to 45. One run each. CPU seconds of the watched node:
+
+| Phase | 10,000 documents, without / with watches | 1M documents | Median and longest delay at 1M |
+|---|---:|---:|---|
+| 20 s idle | 0.11 / 0.19 | 0.16 / 0.19 | |
+| 20 s of 20 puts/s | 1.02 / 3.86 | 0.97 / 3.63 | 0.7 s, 1.2 s |
+| A load of 20,000 with 1,000 matches | 1.85 / 3.92 | 1.77 / 3.55 | 1.2 s, 2.6 s |
+| Creating the watches, 8 at a time | 28 in 67 s | 51 in 70 s | |
+
+The corpus does not matter. But a poll that finds any new row in all shards costs 0.14 s, also if it finds only 20 rows: that part follows the number of watches.
+Looking up the new rows' keys in the watches instead would win at 20 rows. I estimated no gain from about 200, which 20 puts/s reach in the 10 s interval of 40 members, and did not build it.
+The poll interval grows with the members, so a site gets four polls a second. Forty members with 10,000 such watches each would take about 0.6 cores and, on each
+node that scans, about 2 GB, which is the limit of its cache. That is extrapolated.
+
+After a crash of the watched node with 1M documents, an event took 9 s, and the node used 21 CPU seconds, which include its restart.
+
+## Faults
+
+`python -m tests.faults run DIR --watches`: see the table below. The checker requires an event only if the document certainly did not match during the creation, and still matches at the end.
+It also checks that a status of `current` is true.
+
+FAULT_RUNS
+
+Found while building, none by a fault run:
+
+- An idle poller waited at shard 0's former leader, so a site's first watch could wait 20 s. Every replica now wakes it.
+- A late duplicate of a lane's update dropped its matches with its outdated position. Only the position is dropped now.
+- The SDK's restore sends only the state keys that it knows, so the first test of a restore lost every watch.
+
+## Left
+
+- A document that matched at the creation never gives an event, even if it stops matching and starts again. Telling that apart needs the baselines at the watched bank, or a marker per deleted
+  and private record. Loaders that delete and put a case again would also get events for what the analyst already knows.
+- A bank that answers late cannot know what a rewritten document held at the creation. That is a known issue.
