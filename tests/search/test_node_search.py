@@ -17,6 +17,7 @@ from tenbridge.index.hits import list_hit_rows, select_hits
 from tenbridge.node.search import costs, documents, local
 from tenbridge.node.search.service import MAX_REQUESTS_PER_TURN, SearchService
 from tenbridge.node.state.shards import LocalShards, ShardReplica
+from tenbridge.protocol.configuration import ReplicaState
 from tenbridge.protocol.documents import Document
 from tenbridge.protocol.method import Identity
 from tenbridge.protocol.policy import SitePolicy
@@ -58,6 +59,9 @@ class FakeReplica:
     @property
     def expiry(self):
         return math.inf if self.is_leased else -math.inf
+
+    def get_state(self):
+        return ReplicaState.LAGGING
 
     def has_lease(self, now):
         return self.is_leased

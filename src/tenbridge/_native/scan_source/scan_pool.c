@@ -138,6 +138,7 @@ static bool serve_task(Worker *worker, ScanTask *task) {
 static void *run_worker(void *argument) {
     Worker *worker = argument;
     ScanPool *pool = worker->pool;
+    pthread_setname_np(pthread_self(), "scan-pool");
     pthread_mutex_lock(&pool->mutex);
     pthread_getcpuclockid(pthread_self(), &worker->clock);
     while (!pool->is_stopping) {

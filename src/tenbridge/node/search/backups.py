@@ -1,7 +1,7 @@
 """Tied requests: the backup copy of a search waits here until the node with the first copy cancels it."""
 
 import asyncio
-from collections import OrderedDict
+from collections import Counter, OrderedDict
 from collections.abc import Callable
 
 from tenbridge.errors import InvalidRequestError
@@ -13,10 +13,14 @@ MAX_RECENT_TIES = 1_024
 
 # The gateway's name, and the id of the tie.
 _Key = tuple[str, int]
+_Action = Callable[[], None]
 
 
 class BackupRequests:
-    def __init__(self, network: Network) -> None:
+    def __init__(self, network: Network, has_idle_thread: Callable[[], bool]) -> None:
+        self._has_idle_thread = has_idle_thread
+        # The number of cancellations from each peer, which shows that it is answering searches.
+        self._cancellation_counts: Counter[str] = Counter()
         self._site = network.get_site(network.identity.site)
         self._update_peers()
         self._site.watch_placement(self._update_peers)
@@ -33,8 +37,8 @@ class BackupRequests:
         call: IncomingCall,
         tie: Tie,
         delay_s: float,
-        start: Callable[[], None],
-        on_drop: Callable[[], None],
+        start: _Action,
+        on_drop: _Action,
     ) -> None:
         """Unless the partner answers within `delay_s`, call `start`, or `on_drop` if `call` has ended."""
         key = (call.caller.name, tie.id)
@@ -43,26 +47,42 @@ class BackupRequests:
         if key in self._recent_ties:
             call.discard()
             return
-        delay_s += self._peers[tie.partner].round_trip_s
-        self._held[key] = (
-            call,
-            asyncio.get_running_loop().call_later(delay_s, self._start_backup, key, start, on_drop),
+        self._set_timer(
+            key, call, tie.partner, delay_s + self._peers[tie.partner].round_trip_s, start, on_drop
         )
+
+    def _set_timer(
+        self, key: _Key, call: IncomingCall, partner: str, delay_s: float, start: _Action, on_drop: _Action
+    ) -> None:
+        arguments = (key, partner, self._cancellation_counts[partner], delay_s, start, on_drop)
+        self._held[key] = call, asyncio.get_running_loop().call_later(delay_s, self._start_backup, *arguments)
 
     def cancel_backup(self, call: IncomingCall, tie: Tie) -> None:
         """Tell the partner that `call` is answered."""
         if peer := self._peers.get(tie.partner):
             peer.notify(CANCEL_BACKUP, (call.caller.name, tie.id))
 
-    def _start_backup(self, key: _Key, start: Callable[[], None], on_drop: Callable[[], None]) -> None:
+    def _start_backup(
+        self,
+        key: _Key,
+        partner: str,
+        cancellation_count: int,
+        delay_s: float,
+        start: _Action,
+        on_drop: _Action,
+    ) -> None:
+        """If both nodes are working, but behind, a second scan would only add to the site's overload."""
         call, _ = self._held.pop(key)
-        if call.is_open:
+        if not call.is_open:
+            call.run_handler(on_drop)
+        elif self._cancellation_counts[partner] > cancellation_count and not self._has_idle_thread():
+            self._set_timer(key, call, partner, 2 * delay_s, start, on_drop)
+        else:
             self._remember_tie(key, call)
             call.run_handler(start)
-        else:
-            call.run_handler(on_drop)
 
-    def _discard_backup(self, _: IncomingCall, key: _Key) -> None:
+    def _discard_backup(self, notification: IncomingCall, key: _Key) -> None:
+        self._cancellation_counts[notification.caller.name] += 1
         if held := self._held.pop(key, None):
             call, timer = held
             timer.cancel()

@@ -76,7 +76,7 @@ class SearchService:
         self._readiness = ReadinessMonitor(shards)
         self._turn_request_count = 0
         self._lag_meter = LoopLagMeter()
-        self._backups = BackupRequests(network)
+        self._backups = BackupRequests(network, lambda: searcher.pool.idle_thread_count > 0)
         self._routes = [
             ShardRoutes(
                 network, site, searcher, create_hedge_policy(each, max_hedges, MIN_SHARD_HEDGE_DELAY_S)
@@ -246,7 +246,8 @@ class SearchService:
                 and clear_hit_rows(hits.identifier_block, withholds_terms),
                 withholds_matched_terms=withholds_terms,
             )
-        queue_delay_s = result.queue_delay_s + self._lag_meter.read_lag(read_clock())
+        lag_s = self._lag_meter.read_lag(read_clock())
+        queue_delay_s = result.queue_delay_s + lag_s
         if request.batch.limits:
             self._budget.record_queue_delay(queue_delay_s)
         reply = SiteReply(
@@ -257,6 +258,7 @@ class SearchService:
             queue_delay_s,
             self._readiness.is_catching_up(),
             refused_count,
+            lag_s,
         )
         call.reply(reply)
         is_final = result.failure in (None, "limit_exceeded")
