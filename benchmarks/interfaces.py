@@ -11,7 +11,7 @@ import subprocess
 import sys
 import time
 from collections.abc import Callable, Iterable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
@@ -58,7 +58,7 @@ def run_command(*arguments: object, stdin: str = "") -> None:
 
 @dataclass(frozen=True)
 class Request:
-    """One request in its three forms."""
+    """One request in its three forms. `command` is empty if no command sends it alone."""
 
     role: str
     route: str
@@ -123,6 +123,18 @@ class Requests:
             "create a token": self.create_token_request,
             "revoke a token": self.create_revocation,
             "change the policy": self.create_policy_change,
+            "list 10,000 records": lambda: Request(
+                "loader",
+                "GET /v1/documents?limit=10000",
+                None,
+                lambda client: client.list_documents(limit=10_000),
+                [],
+            ),
+            "member's search": lambda: self.create_member_search(None),
+            "member's search, 50% shared": lambda: self.create_member_search({"kind": {"lt": 50}}),
+            "member's search, 1% shared": lambda: self.create_member_search({"kind": 7}),
+            "member's search, new filter": lambda: self.create_member_search(self._create_share_filter()),
+            "change a share filter": self.create_share_filter_change,
         }
 
     def create_search(self, query: str, flags: list[str], k: int = 10, **options: Any) -> Request:
@@ -274,6 +286,26 @@ class Requests:
             ["policy", "release", name],
         )
 
+    def create_member_search(self, share_filter: dict[str, Any] | None) -> Request:
+        share_filters = {"*": share_filter} if share_filter else {}
+        if self._admin.get_policy().share_filters != share_filters:
+            self._admin.change_policy(share_filters=share_filters)
+        return replace(self.create_search(create_text(5), []), site=FOREIGN_SITE)
+
+    def create_share_filter_change(self) -> Request:
+        share_filters = {"*": self._create_share_filter()}
+        return Request(
+            "admin",
+            "PATCH /v1/policy",
+            {"share_filters": share_filters},
+            lambda client: client.change_policy(share_filters=share_filters),
+            ["policy", "share", "--filter", f"kind<{share_filters['*']['kind']['lt']}"],
+        )
+
+    def _create_share_filter(self) -> dict[str, Any]:
+        """Return a filter that no node has cached, and that every document passes."""
+        return {"kind": {"lt": next(self._numbers)}}
+
     def _choose_index(self) -> int:
         return random.randrange(self._document_count)
 
@@ -339,5 +371,9 @@ def print_request_times(state: ClusterState, directory: Path, document_count: in
             name,
             [time_https(state, create_request()) for _ in range(REPETITIONS)],
             [time_sdk(state, create_request()) for _ in range(REPETITIONS)],
-            [time_command(directory, create_request()) for _ in range(CLI_REPETITIONS)],
+            [
+                time_command(directory, request)
+                for _ in range(CLI_REPETITIONS)
+                if (request := create_request()).command
+            ],
         )

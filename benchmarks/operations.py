@@ -68,12 +68,18 @@ def activate_pretrained_model(state: ClusterState, name: str) -> None:
         coordinator.wait_for_version(coordinator.publish_model(import_pretrained_model(name)), TIMEOUT_S)
 
 
-def measure_loading(state: ClusterState, document_count: int) -> None:
+def measure_loading(state: ClusterState, directory: Path, document_count: int) -> None:
     searcher, loader = open_client(state, "analyst"), open_client(state, "loader")
     documents = list(map(create_document, range(document_count)))
     measure_operation("load through the SDK", searcher, lambda: loader.put_documents(documents))
     measure_operation("straight after the load", searcher, lambda: time.sleep(SETTLING_TIME_S))
     measure_operation("idle", searcher, lambda: time.sleep(3))
+    measure_operation(
+        "list all, through the SDK", searcher, lambda: sum(1 for _ in loader.iterate_documents())
+    )
+    for arguments in (["list"], ["list", "--json"]):
+        command = partial(run_command, *arguments, "--directory", directory)
+        measure_operation(f"tenbridge {' '.join(arguments)}", searcher, command)
     pair_documents = documents[: document_count // 10]
     foreign_loader = open_client(state, "loader", FOREIGN_SITE)
     foreign_loader.put_documents(pair_documents)
@@ -155,7 +161,7 @@ def main() -> None:
             )
             if arguments.pretrained:
                 activate_pretrained_model(state, arguments.pretrained)
-            measure_loading(state, document_count)
+            measure_loading(state, launcher.directory, document_count)
             print_request_times(state, launcher.directory, document_count, arguments.requests or "")
             if arguments.requests is None:
                 measure_models(state, launcher.directory)

@@ -22,6 +22,7 @@ from tests.faults.registers import SEARCHABLE_WITHIN_S
 from tests.faults.report import check_history
 from tests.faults.runner import record_run
 from tests.faults.schedule import LocalInjector
+from tests.faults.sharing_workload import record_sharing_run
 from tests.faults.upgrades import RandomUpgradeInjector, UpgradeInjector
 
 # Small weights, builds that last seconds, and activation without a late site after a few seconds.
@@ -43,6 +44,7 @@ def parse_arguments():
     )
     workload.add_argument("--large-k", action="store_true", help="add overlapping searches with k >= 64")
     workload.add_argument("--cursors", action="store_true", help="add searches that follow their cursors")
+    workload.add_argument("--sharing", action="store_true", help="run the share filter workload instead")
     workload.add_argument("--full-recall", action="store_true", help="the consortium has recall_target=1")
     workload.add_argument("--abstaining-sites", type=int, default=0, help="so many opt out of training")
     workload.add_argument("--min-cutovers", type=int, default=1)
@@ -151,7 +153,8 @@ async def record_history(arguments, cluster, injector):
         has_cursors=arguments.cursors,
     )
     with Recorder(arguments.output_directory, parameters) as recorder:
-        await record_run(cluster, injector, recorder, arguments.seed, arguments.duration, size)
+        record = record_sharing_run if arguments.sharing else record_run
+        await record(cluster, injector, recorder, arguments.seed, arguments.duration, size)
 
 
 def list_cluster_options(arguments):

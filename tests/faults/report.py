@@ -6,6 +6,7 @@ import msgspec
 
 from tests.faults.analysis import Analysis
 from tests.faults.checkers import CHECKERS
+from tests.faults.checkers.sharing import check_sharing
 from tests.faults.demotion import check_demotion
 from tests.faults.failover import check_failover
 from tests.faults.history import load_history
@@ -21,7 +22,10 @@ def check_history(output_directory, staleness_s=SEARCHABLE_WITHIN_S):
     process_count = min(MAX_PROCESS_COUNT, len(os.sched_getaffinity(0)))
     analysis = Analysis(load_history(output_directory), process_count=process_count, staleness_s=staleness_s)
     results = {}
-    for name, checker in (CHECKERS | {"failover": check_failover, "demotion": check_demotion}).items():
+    checkers = CHECKERS | {"failover": check_failover, "demotion": check_demotion}
+    if analysis.history.select("sharing_write"):
+        checkers = {"sharing": check_sharing}
+    for name, checker in checkers.items():
         violations = [{"message": message, "records": records} for message, records in checker(analysis)]
         results[name] = {"violation_count": len(violations), "violations": violations[:SAVED_VIOLATION_COUNT]}
         print(f"{name}: {len(violations)} violations")

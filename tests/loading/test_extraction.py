@@ -103,16 +103,20 @@ def test_unreadable_file_is_rejected_alone_with_its_cause(tmp_path, monkeypatch)
     monkeypatch.setattr(process, "MAX_FILE_BYTES", 100_000)
     truncated_email = create_email("Body")
     truncated_email.add_attachment(b"x" * 900, "application", "pdf", filename="a.pdf")
+    altered_pdf = bytearray(create_pdf("First", "Second"))
+    altered_pdf[altered_pdf.index(b"stream\n") + 30] ^= 0xFF
     cases = {
         "encrypted.pdf": (create_pdf("Secret", password="user"), "is encrypted"),
         "scanned.pdf": (create_pdf(SCANNED_PAGE), "is scanned"),
         "mixed.pdf": (create_pdf("Cover letter", SCANNED_PAGE), "1 of 2 pages are scanned images: [2]"),
         "truncated.pdf": (create_pdf("First", "Second")[:-300], "is damaged"),
+        "altered.pdf": (bytes(altered_pdf), "is damaged"),
         "renamed.pdf": (b"plain text", "is not PDF"),
         "empty.pdf": (b"", "is empty"),
         "large.pdf": (b" " * 100_001, "exceeds the limit of 100000 bytes"),
         "locked.docx": (b"\xd0\xcf\x11\xe0\xa1\xb1\x1a\xe1", "is encrypted"),
         "cut.docx": (create_docx("Text")[:-200], "is damaged"),
+        "workbook.docx": (create_xlsx([["Text"]]), "holds no Word document"),
         "blank.docx": (create_docx(), "has no text"),
         "long.docx": (create_docx("word " * 1_800_000), "text exceeds the limit"),
         "sealed.eml": (
@@ -220,6 +224,14 @@ def test_sheet_that_may_hide_a_flag_refuses_the_input(tmp_path, tables, expected
         expected_cause
         in get_structural_error(write_file(tmp_path / "cases.xlsx", create_xlsx(*tables))).cause
     )
+
+
+def test_cover_sheet_is_skipped_only_beside_a_table(tmp_path):
+    cover, warnings = [["Exported on 4 March"]], []
+    path = write_file(tmp_path / "cases.xlsx", create_xlsx(cover, [HEADER, ["a", "Cash"]]))
+    assert map_input(path, warnings.append) == ([{"id": "a", "text": "Cash"}], [])
+    assert "[Table 1]: the sheet holds no table" in warnings[0]
+    assert "no column is named" in get_structural_error(write_file(path, create_xlsx(cover))).cause
 
 
 def test_sheet_option_selects_sheets(tmp_path):

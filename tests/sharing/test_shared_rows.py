@@ -1,5 +1,6 @@
 """Share filters on a real term index, and the policy that combines two copies."""
 
+import itertools
 import random
 
 import msgspec
@@ -10,8 +11,12 @@ from tenbridge.protocol.admin_api import describe_share_filters, encode_share_fi
 from tenbridge.protocol.data_loss import PolicyCopy
 from tenbridge.protocol.documents import Document
 from tenbridge.protocol.policy import SharingRules, SitePolicy, TrainingSettings, is_stated_purpose
+from tenbridge.storage.commands import AdoptSharingRulesCommand, PutRecordsCommand
 from tenbridge.storage.policy_recovery import add_restrictions
+from tenbridge.storage.shard_state import ShardState
 from tenbridge.terms.sharing import check_share_filters, match_metadata, select_shared_rows
+from tests.search.support import create_record
+from tests.storage.support import apply_command
 from tests.terms.support import TermShard
 
 SHARE_FILTER = encode_share_filters({"*": [{"risk": ["high", "severe"]}, {"amount": {"gte": 50}}]})["*"]
@@ -51,6 +56,23 @@ def test_selected_rows_follow_puts_deletes_and_merges(tmp_path):
         for rows, view, expected_ids in (earlier_states[-1], generator.choice(earlier_states)):
             assert list_ids(select_shared_rows(rows, view, SHARE_FILTER)) == expected_ids
     assert len(earlier_states[-1][2]) > 10
+
+
+def test_overwrite_needs_a_barrier_only_under_a_share_filter(tmp_path):
+    state = ShardState(tmp_path, is_replicated=False)
+    state.record, state.hidden_records.retention_s = create_record(1), 3_600
+    keys = map(bytes, itertools.count(1))
+
+    def needs_barrier(document_id):
+        record = msgspec.msgpack.encode(Document(document_id, "text"))
+        apply_command(
+            state, PutRecordsCommand(next(keys), [document_id.encode()], [record], {"digest-1": b""})
+        )
+        return state.hidden_records.contains_any([document_id])
+
+    assert [needs_barrier("a"), needs_barrier("a")] == [False, False]
+    apply_command(state, AdoptSharingRulesCommand(SitePolicy(revision=1, share_filters={"*": SHARE_FILTER})))
+    assert [needs_barrier("a"), needs_barrier("new")] == [True, False]
 
 
 def test_empty_shard_shares_no_row(tmp_path):

@@ -77,6 +77,8 @@ def test_filtered_documents_change_no_response(cluster, admin, loader):
         {"query": "ACC161803398874"},
         {"query": "cash", "terms": ["Maria Lopez"]},
         {"query": "cash", "terms": ["2026-03-04"]},
+        {"query": "cash", "names": ["Lopez, Maria"]},
+        {"query": "cash", "exclude_terms": ["deposits"]},
         {"query": "cash", "group_by": "case_id"},
         {"query": "cash", "filter": {"amount": 8}},
         {"query": "cash", "filter": {"kind": "fraud"}},
@@ -93,6 +95,15 @@ def test_filtered_documents_change_no_response(cluster, admin, loader):
     put_note(loader, "hidden", LOW | {"case_id": "2", "amount": "8", "kind": "Fraud"}, text)
     assert read_responses(MEMBER) == before[MEMBER]
     assert all(old != new for old, new in zip(before[OWNER][:-1], read_responses(OWNER), strict=False))
+
+
+def test_next_page_obeys_a_filter_that_was_set_after_the_first(cluster, admin, loader):
+    for index in range(6):
+        put_note(loader, f"note-{index}", HIGH if index % 2 else LOW)
+    pages = cluster.create_client(MEMBER).search_pages("cash deposits", 1, timeout_ms=30_000)
+    assert [hit.id for hit in next(pages).hits] == ["note-0"]
+    admin.change_policy(share_filters={"*": HIGH})
+    assert [hit.id for page in pages for hit in page.hits] == ["note-1", "note-3", "note-5"]
 
 
 def test_access_requests_treat_a_filtered_document_as_private(cluster, admin, loader):
@@ -183,6 +194,21 @@ def test_commands_change_and_show_the_settings(cluster, admin):
     assert policy["require_purpose"] and policy["default_private"]
     with pytest.raises(InvalidRequestError, match="site-1"):
         admin.change_policy(share_filters={"site-1": HIGH})
+
+
+def test_restore_adds_the_restrictions_of_its_backup(cluster, admin, loader, tmp_path):
+    put_note(loader, "both", HIGH | {"country": "IT"})
+    put_note(loader, "foreign", HIGH | {"country": "FR"})
+    put_note(loader, "low", LOW | {"country": "IT"})
+    admin.change_policy(share_filters={"*": HIGH}, default_private=True)
+    admin.create_backup(tmp_path / "site.backup")
+    admin.change_policy(share_filters={MEMBER: {"country": "IT"}}, default_private=False)
+
+    admin.restore_backup(tmp_path / "site.backup")
+
+    put_note(loader, "new", HIGH | {"country": "IT"})
+    assert admin.change_policy(reopen=True).share_filters == {"*": HIGH, MEMBER: [{"country": "IT"}, HIGH]}
+    assert find_ids(cluster, MEMBER) == {"both"}
 
 
 def test_settings_survive_the_loss_of_every_node(cluster, admin, loader):

@@ -141,7 +141,7 @@ class InputReader:
             yield _create_file_row(file, name, result.text)
             return
         if input_format == InputFormat.XLSX:
-            yield from read_tables(file, self._extractor.read_sheets(file, stream), options)
+            yield from read_tables(file, self._extractor.read_sheets(file, stream), options, self._on_warning)
             return
         with io.TextIOWrapper(stream, _select_encoding(file, stream.peek(4), options)) as text:
             if input_format == InputFormat.TEXT:

@@ -1,6 +1,6 @@
 """Reads each sheet of a workbook as a table."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from itertools import chain, groupby, islice
 from operator import attrgetter
 
@@ -16,17 +16,37 @@ _KEPT_DIGITS = 15
 _SheetRow = tuple[int, list[Cell]]
 
 
-def read_tables(file: InputFile, replies: Iterable[SheetRows], options: LoadOptions) -> Iterator[Row]:
+def read_tables(
+    file: InputFile, replies: Iterable[SheetRows], options: LoadOptions, on_warning: Callable[[str], None]
+) -> Iterator[Row]:
+    """A short sheet with one cell per line, such as a cover, holds no row. Beside a table it is skipped."""
+    has_table, errors = False, []
     for sheet, batches in groupby(replies, attrgetter("sheet")):
+        sheet_file = InputFile(f"{file.name}[{sheet}]", file.partitions)
         rows = chain.from_iterable(batch.rows for batch in batches)
-        yield from _read_table(InputFile(f"{file.name}[{sheet}]", file.partitions), rows, options)
+        first_rows = list(islice(rows, MAX_HEADER_LINE))
+        try:
+            header = _find_header(sheet_file, first_rows, options)
+        except MalformedInputError as error:
+            if len(first_rows) == MAX_HEADER_LINE or any(
+                len(set(cells) - {None}) > 1 for _, cells in first_rows
+            ):
+                raise
+            errors.append(error)
+        else:
+            has_table = True
+            yield from _read_table(sheet_file, header, chain(first_rows, rows), options)
+    for skipped in errors:
+        if not has_table:
+            raise skipped
+        on_warning(f"{skipped.file}: the sheet holds no table, and is skipped")
 
 
-def _read_table(file: InputFile, rows: Iterator[_SheetRow], options: LoadOptions) -> Iterator[Row]:
-    first_rows = list(islice(rows, MAX_HEADER_LINE))
-    header = _find_header(file, first_rows, options)
+def _read_table(
+    file: InputFile, header: Header, rows: Iterator[_SheetRow], options: LoadOptions
+) -> Iterator[Row]:
     headers = RepeatedHeaderDetector(header, options.private_name)
-    for number, cells in chain(first_rows, rows):
+    for number, cells in rows:
         if number <= header.last_line or headers.is_repeated_header(number, _format_cells(cells)):
             continue
         if not header.has_row_width(_format_cells(cells) + [""] * header.min_width):

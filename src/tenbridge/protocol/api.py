@@ -209,7 +209,7 @@ class DocumentLine(RequestBody, frozen=True):
 
     `chunks` are stored as the documents `ID`, `ID#chunk=2` and so on, with the same metadata and flag.
     Other sites and training never see a `private` record. Without `private`, a live record keeps its flag,
-    and a new one is shared. `source` tells `tenbridge load` which input the record came from. With
+    and a new one follows the policy. `source` tells `tenbridge load` which input the record came from. With
     `if_exists`, the request fails with 409 unless a record with this id is live (true) or absent (false),
     and with `if_revision`, unless its first chunk has that revision.
 
@@ -253,7 +253,7 @@ class BulkResponse(Struct, frozen=True):
 
 
 class PutDocumentRequest(RequestBody, frozen=True):
-    """Either `text` or `chunks`. Without `private`, a live record keeps its flag, and a new one is shared."""
+    """Either `text` or `chunks`. An absent `private` is resolved as in `DocumentLine`."""
 
     text: str | None = None
     metadata: dict[str, Any] | None = None

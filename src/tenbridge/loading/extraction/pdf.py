@@ -1,5 +1,7 @@
 """Reads the text of a PDF file, with the values of its forms."""
 
+import re
+import zlib
 from collections.abc import Iterator
 from contextlib import closing
 
@@ -15,6 +17,9 @@ MIN_SCANNED_AREA_SHARE = 0.25
 # Viewers look for the end marker in this many last bytes.
 _TRAILER_BYTES = 1_024
 _MAX_NAMED_PAGES = 10
+# A stream that starts with a zlib header. One step expands to at most 16 MiB.
+_COMPRESSED_STREAM = re.compile(rb">>\s*stream\r?\n(?=\x78[\x01\x5e\x9c\xda])")
+_STREAM_STEP_BYTES = 16 * 1024
 # PDFium joins lines at a hyphen, and leaves one of these. The index reads a zero-width space in both ways.
 _CHARACTERS = str.maketrans({"\ufffe": "\u200b", "\x02": "\u200b", "\r": None})
 
@@ -50,8 +55,21 @@ def _open_document(content: bytes) -> pypdfium2.PdfDocument:
         raise
     if document.get_formtype() == raw.FORMTYPE_XFA_FULL:
         raise UnreadableFileError("the file is a dynamic XFA form, whose pages hold no text; print it to PDF")
+    if raw.FPDF_GetSecurityHandlerRevision(document) < 0:
+        _verify_streams(content)
     document.init_forms()
     return document
+
+
+def _verify_streams(content: bytes) -> None:
+    """Raise zlib.error for a damaged stream, whose page PDFium would read as blank or shorter."""
+    for match in _COMPRESSED_STREAM.finditer(content):
+        if b"/FlateDecode" not in content[content.rfind(b"obj", 0, match.start()) : match.start()]:
+            continue
+        stream = content[match.end() : content.find(b"endstream", match.end())].rstrip(b"\r\n")
+        decompressor = zlib.decompressobj()
+        for start in range(0, len(stream), _STREAM_STEP_BYTES):
+            decompressor.decompress(stream[start : start + _STREAM_STEP_BYTES])
 
 
 def _read_pages(document: pypdfium2.PdfDocument, scanned_pages: list[int]) -> Iterator[str]:

@@ -4,8 +4,8 @@ import io
 from collections.abc import Iterator
 from typing import Any
 
-import docx
-from docx.opc.constants import RELATIONSHIP_TYPE
+from docx.opc.constants import CONTENT_TYPE, RELATIONSHIP_TYPE
+from docx.opc.pkgreader import PackageReader
 from docx.oxml.ns import qn
 from docx.oxml.parser import parse_xml
 
@@ -15,7 +15,8 @@ from tenbridge.loading.options import InputFormat
 
 # The code of libxml2.
 _XML_ERR_NO_MEMORY = 2
-_FURTHER_PARTS = (
+_TEXT_PARTS = (
+    RELATIONSHIP_TYPE.OFFICE_DOCUMENT,
     RELATIONSHIP_TYPE.FOOTNOTES,
     RELATIONSHIP_TYPE.ENDNOTES,
     RELATIONSHIP_TYPE.COMMENTS,
@@ -40,20 +41,22 @@ _ROW, _CELL = qn("w:tr"), qn("w:tc")
 
 
 def read_docx(content: bytes) -> str:
+    """`docx.Document` would also parse the styles, which takes longer than a short document's text."""
     open_office_archive(content, InputFormat.DOCX)
+    parts = list(PackageReader.from_file(io.BytesIO(content)).iter_sparts())  # type: ignore[no-untyped-call]
+    if not any(content_type == CONTENT_TYPE.WML_DOCUMENT_MAIN for _, content_type, _, _ in parts):
+        raise ValueError("the archive holds no Word document")
+    blobs = [blob for part_type in _TEXT_PARTS for _, _, each, blob in parts if each == part_type]
+    return join_parts(dict.fromkeys(map(_read_part, blobs)), "\n\n")
+
+
+def _read_part(blob: bytes) -> str:
     try:
-        main_part = docx.Document(io.BytesIO(content)).part
+        return "".join(_list_texts(parse_xml(blob)))
     except SyntaxError as error:
         if getattr(error, "code", None) == _XML_ERR_NO_MEMORY:
             raise MemoryError from error
         raise
-    elements = [main_part.element] + [
-        parse_xml(relationship.target_part.blob)
-        for part_type in _FURTHER_PARTS
-        for relationship in main_part.rels.values()
-        if relationship.reltype == part_type
-    ]
-    return join_parts(dict.fromkeys("".join(_list_texts(element)) for element in elements), "\n\n")
 
 
 def _list_texts(element: Any) -> Iterator[str]:

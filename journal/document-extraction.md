@@ -1,0 +1,39 @@
+# PDF, Word, e-mail and workbooks
+
+## Problem
+
+`load` refused the formats in which case files arrive. Their parsers are large, partly native, and can be made to use any amount of memory or time by a small file.
+
+## Decisions
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| Isolation | One child process per load, with `RLIMIT_DATA` and a CPU timer whose signal ends it. It is started again after a failure. | A process per file would pay about 0.2 s for each. A wall-clock limit would reject good files on a busy machine. |
+| PDF | pypdfium2, after flattening forms, whose values are not page text | pypdf and pdfminer parse in Python. Neither was measured. |
+| Workbooks | Tables, because exports have a `private` column. `--workbooks-as-text` is the other reading. | Choosing by the header would let a misspelt column share private rows as one text. |
+| Their library | openpyxl, streaming, after one pass of expat for merged ranges and formulas without a result. Both would read as an empty flag. | A reader without number formats loses the leading zeros of accounts. |
+| A partly scanned PDF | Rejected, unless `--allow-scanned-pages` | With only a warning, "no match" would be wrong for those pages. |
+| An unreadable attachment | A warning, and its name in the text | Rejecting the e-mail would lose most mailboxes to one image. |
+
+## What trying bad files showed
+
+- PDFium repairs a truncated file, and reads a page with a damaged stream as blank, both without an error. So the end marker and each zlib stream are checked first. Seven manuals of up to 1M characters pass.
+  Damage to an uncompressed or encrypted stream still goes unnoticed.
+- libxml2 reports exhausted memory as a syntax error with code 2.
+- A 9 MB PDF that expands to 2 GB and a 1.4 MB one with 6 million text objects were each refused in under 4 s, at 1,034 MiB.
+- A workbook with a cover sheet was refused. A short sheet with one cell per line cannot hold a row, and is now skipped.
+
+## Times
+
+`tenbridge load` into one node on a busy machine, two runs each:
+
+| Input | Seconds |
+|---|---|
+| 2,000 text files of 500 words | 5.1, 4.4 |
+| As PDF | 13.1, 11.4 |
+| As e-mail | 10.7, 10.1 |
+| As DOCX | 40.0 with `docx.Document`, which parses the styles; 13.8 without |
+| 100,000 rows of CSV | 7.6, 6.5 |
+| As XLSX | 19.7, 15.5 |
+
+Files are extracted one at a time. Several child processes would divide the difference from text files, and were not built.
