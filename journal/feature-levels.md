@@ -50,13 +50,15 @@ The snapshot sees types, not meaning. Six example lines cover term hashes, filte
 
 ## Runs
 
-`tests/support/next_release.py` copies the package, and adds a search field, a method and a log command. All runs had 3 sites, 2 shards, 1,000 documents per site and 3 coordinators, on a shared machine.
+`tests/support/next_release.py` copies the package, and adds a search field, a method and a log command. The runs had 3 sites, 2 shards, 3 coordinators and, unless stated, 1,000 documents per site, on a shared machine.
 
 | `python -m tests.faults` | Result |
 |---|---|
 | `upgrade --duration 1` | 31 upgrades and 13 downgrades of processes in 169 s, through 23 rounds and 31 cutovers. None of 18,403 searches failed or was partial, apart from 549 refused connections at the gateway that was restarting; this client does not fail over. |
 | `run --upgrades --seed 1 --duration 240` | No violation in 51 faults, with partitions, and old and empty disks. Two finalisations of the consortium were interrupted. |
 | `run --upgrades --seed 2 --duration 300 --gateway-processes 2 --nodes-per-site 3 --spares 2` | **131 violations of `ranking`,** and no other. Two voters of shard 0 were upgraded while the third was cut off for 40 s. They awaited it, as they must, so the gateways could not read `send_terms`, and ranked densely. The checker took a restarted node for recovered once its own fault had ended. It now counts a node as lost while the status shows it awaiting a lost peer, and accepts the same history. |
+| `run --upgrades --slow-disks --seed 3 --documents 2000 --writers 2 --duration 240 --nodes-per-site 3` | No violation in 40 faults and 32 cutovers |
+| `upgrade --seed 4 --duration 1 --gateway-processes 2` | **One violation of `upgrades`** in 12,256 searches. After the upgrade had ended, the recovery stage polled with the `min_version` of a running build, and got `version_not_ready`, as it must. The checker now exempts that poll with that error, and accepts the same history. |
 
 | Milliseconds | 1 shard on 3 nodes | 24 shards on 9 nodes |
 |---|---|---|

@@ -9,8 +9,10 @@ from tests.faults.history import History, Parameters, Record
 from tests.support.next_release import NEXT_LEVEL
 
 
-def create_record(kind, time, status=200, site="a", **response):
-    return Record(kind, time, time + 1, site, "url", status, {"type": "rolling_upgrade"}, response)
+def create_record(kind, time, status=200, site="a", query="text", **response):
+    return Record(
+        kind, time, time + 1, site, "url", status, {"type": "rolling_upgrade", "query": query}, response
+    )
 
 
 VALID_RECORDS = [
@@ -20,6 +22,7 @@ VALID_RECORDS = [
     create_record("site_status", 14, replicas_healthy=True, feature_level=NEXT_LEVEL - 1),
     create_record("finalize", 20, feature_level=NEXT_LEVEL),
     create_record("notice", 22),
+    create_record("search", 40, 503, query="recovery a", code="version_not_ready"),
     create_record("finalize", 30, site=None, feature_level=NEXT_LEVEL),
 ]
 
@@ -42,7 +45,8 @@ def test_only_a_complete_upgrade_passes():
         (create_record("site_status", 25, replicas_healthy=True, feature_level=NEXT_LEVEL - 1), "returned"),
         (create_record("coordinator_status", 35, site=None, record={"feature_level": 1}), "returned"),
         (create_record("search", 15, 0), "searches failed"),
-        (create_record("search", 10.5, 503), "searches failed"),
+        (create_record("search", 10.5, 503, code="version_not_ready"), "searches failed"),
+        (create_record("search", 40, 503, query="recovery a", code="unavailable"), "searches failed"),
         (create_record("search", 15, missing_sites=["b"]), "searches failed"),
     ],
 )

@@ -54,4 +54,7 @@ def _is_failure(search, restarts, parameters):
             name in each.response["names"] and each.start < search.end and search.start < each.end
             for each in restarts
         )
+    if search.response.get("code") == "version_not_ready" and search.request["query"].startswith("recovery "):
+        # After the upgrade, `wait_for_recovery` polls with the `min_version` of a running build.
+        return False
     return search.status != 200 or bool(search.response["missing_sites"])
