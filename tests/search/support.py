@@ -47,7 +47,7 @@ class FakePeer:
         self.name, self.handler = name, handler
         self.is_connected, self.last_receive_time, self.round_trip_s = True, 0.0, 0.0
         self.requests, self.notifications, self.open_calls = [], [], {}
-        self.latency_s = 0.0
+        self.latency_s, self.progress_times = 0.0, {}
         self.has_retired = lambda: False
         self.retirement_call_ids = []
         self._call_ids = itertools.count()
@@ -148,6 +148,9 @@ class FakeCall:
     @property
     def is_open(self):
         return not self.future.done()
+
+    def report_progress(self):
+        pass
 
     def discard(self):
         self.future.cancel()

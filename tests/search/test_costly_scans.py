@@ -105,7 +105,8 @@ def test_only_a_scan_without_progress_is_hedged(
             for peer in peers if is_peer_alive else ():
                 peer.last_receive_time = now
             search.send_hedges(now)
-        assert len(progress_reports) == (core_share > 0.5)
+        # One comes at least in every poll interval.
+        assert len(progress_reports) >= 24 if core_share > 0.5 else not progress_reports
         shards = [shard for request in node.list_peer_requests() for shard in request.shards]
         shards.remove(1)
         return set(shards)

@@ -26,7 +26,7 @@ class AcceptingFanout(FlatFanout):
         return False
 
 
-def list_hedged_sites(silent_count, site_count, elapsed_s, receive_timeout_s=1e6):
+def list_hedged_sites(silent_count, site_count, elapsed_s, receive_timeout_s=1e6, report_s=None):
     async def run_fanout():
         network = FakeNetwork(Identity("site-00", "gateway", "gateway"), site_count, lambda _: lambda _: None)
         policy = HedgePolicy(2, HEDGE_DELAY_S, receive_timeout_s, 128)
@@ -40,6 +40,8 @@ def list_hedged_sites(silent_count, site_count, elapsed_s, receive_timeout_s=1e6
             for peer in peers:
                 for call_id in list(peer.open_calls):
                     peer._deliver_result(call_id, [])
+        for peer in network.sites["site-00"] if report_s else ():
+            peer.progress_times = dict.fromkeys(peer.open_calls, fanout.start_time + report_s)
         assert not fanout.subrequests
         fanout.send_hedges(fanout.start_time + elapsed_s)
         assert list(fanout.subrequests) == list(network.sites)[:silent_count]
@@ -58,6 +60,11 @@ def test_late_minority_of_sites_is_hedged(silent_count, site_count):
 @pytest.mark.parametrize("elapsed_s", [HEDGE_DELAY_S + 1, 50 * HEDGE_DELAY_S])
 def test_batch_that_is_slow_at_most_sites_is_not_hedged(elapsed_s):
     assert list_hedged_sites(6, 10, elapsed_s) == []
+
+
+@pytest.mark.parametrize(("elapsed_s", "expected_sites"), [(2.9, ["site-01"]), (3.1, ["site-00", "site-01"])])
+def test_site_is_hedged_only_once_its_reports_of_progress_stop(elapsed_s, expected_sites):
+    assert list_hedged_sites(2, 5, elapsed_s * HEDGE_DELAY_S, report_s=HEDGE_DELAY_S) == expected_sites
 
 
 def test_silent_nodes_are_replaced_although_most_sites_are_late():

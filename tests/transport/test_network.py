@@ -1,6 +1,7 @@
 import asyncio
 from contextlib import asynccontextmanager
 
+import msgspec
 import pytest
 import uvloop
 from msgspec.structs import replace
@@ -29,6 +30,7 @@ from tenbridge.security.certificates import (
 )
 from tenbridge.storage.models import ModelStore
 from tenbridge.transport.network import Network
+from tests.support.async_waiting import wait_until
 
 ECHO = Method("echo", bytes, bytes, Caller.OWN_NODE)
 NODE_NAMES = {"a": ["a-0", "a-1", "a-2"], "b": ["b-0"]}
@@ -189,6 +191,23 @@ def test_cancellation_reaches_the_handler(run_scenario):
         assert await asyncio.wait_for(cancelled.wait(), 30)
         with pytest.raises(DeadlineExceededError):
             await peer.call(ECHO, b"", 0.05)
+
+    run_scenario(scenario)
+
+
+def test_report_of_progress_leaves_the_call_open(run_scenario):
+    async def scenario(testbed):
+        server, calls, replies = await testbed.start_server("a-0", wait_forever), [], []
+        method = Method("slow_echo", bytes, bytes, ECHO.callers)
+        server.register_callback(method, lambda call, _: calls.append(call))
+        peer = testbed.create_network("a-1").get_peer("a-0")
+        call_id = peer.start_call(method, msgspec.msgpack.encode(b""), 600, replies.append)
+        await wait_until(lambda: calls)
+        calls[0].report_progress()
+        await wait_until(lambda: call_id in peer.progress_times)
+        calls[0].reply(b"done")
+        await wait_until(lambda: replies)
+        assert replies == [b"done"]
 
     run_scenario(scenario)
 

@@ -88,7 +88,8 @@ class ScanPool:
     ) -> ScanTask | None:
         """`arguments` are those of `search`. Return None if the task would wait for more than `max_wait_s`.
 
-        Tasks run in the order of their `finish_tag`. `previous_tag` is that of the same caller's last task.
+        The time limit applies to each hybrid query by itself. Tasks run in the order of their `finish_tag`.
+        `previous_tag` is that of the same caller's last task.
         """
     def run_callbacks(self) -> None:
         """Call the callbacks of the finished tasks. After an exception, the remaining ones stay due."""

@@ -82,8 +82,8 @@ class FanoutDriver(Fanout[UnitT], Generic[UnitT, ReplyT]):
     ) -> Callable[[], object]:
         peer = self._network.get_peer(attempt.target.name)
         timeout_s = self.deadline - attempt.send_time
-        call_id = peer.start_call(method, body, timeout_s, partial(self.handle_result, attempt))
-        return partial(peer.cancel_call, call_id)
+        attempt.call_id = peer.start_call(method, body, timeout_s, partial(self.handle_result, attempt))
+        return partial(peer.cancel_call, attempt.call_id)
 
     def handle_result(self, attempt: Attempt[UnitT], result: ReplyT | TenbridgeError) -> None:
         now = read_clock()

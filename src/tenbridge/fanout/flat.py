@@ -11,7 +11,7 @@ from tenbridge.clock import read_clock
 from tenbridge.errors import TenbridgeError
 from tenbridge.fanout.driver import FanoutDriver
 from tenbridge.fanout.routing import HEDGE_FACTOR, Route, Target
-from tenbridge.fanout.state import Attempt, AttemptKind, Subrequest
+from tenbridge.fanout.state import POLL_INTERVAL_S, Attempt, AttemptKind, Subrequest
 from tenbridge.loop_lag import TIMER_RESOLUTION_S
 from tenbridge.protocol.method import Method, ReplyT
 from tenbridge.protocol.search import Tie
@@ -108,7 +108,19 @@ class FlatFanout(FanoutDriver[str, ReplyT], Generic[ReplyT]):
         return max(
             earliest_time + HEDGE_FACTOR * self._median_lateness * (due_time - earliest_time),
             super().compute_useful_hedge_time(subrequest),
+            *map(self._compute_progress_deadline, subrequest.open_attempts),
         )
+
+    def _compute_progress_deadline(self, attempt: Attempt[str]) -> float:
+        """A replica would need as long for a scan that is running. Return when its next report is overdue.
+
+        A node reports whenever its scan's time has doubled, and at least every `POLL_INTERVAL_S`.
+        """
+        peer = self._network.get_peer(attempt.target.name)
+        if (report_time := peer.progress_times.get(attempt.call_id)) is None:
+            return 0.0
+        interval_s = min(report_time - attempt.send_time - peer.round_trip_s, POLL_INTERVAL_S)
+        return report_time + interval_s + HEDGE_FACTOR * attempt.subrequest.route.policy.min_delay_s
 
     def cancel_pending(self, now: float) -> None:
         self.track_all_sites()
@@ -152,7 +164,7 @@ class FlatFanout(FanoutDriver[str, ReplyT], Generic[ReplyT]):
             target, AttemptKind.FIRST, self.start_time
         )
         first.cancel = partial(self._network.get_peer(target.name).cancel_call, call_id)
-        subrequest.due_time = due_time
+        first.call_id, subrequest.due_time = call_id, due_time
         if backup is not None:
             subrequest.backup = Attempt(subrequest, backup, AttemptKind.BACKUP, self.start_time)
             subrequest.backup.cancel = partial(self._network.get_peer(backup.name).forget_call, backup_id)

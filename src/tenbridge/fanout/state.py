@@ -103,9 +103,10 @@ class Subrequest(Generic[UnitT]):
 class Attempt(Generic[UnitT]):
     """One request to one target."""
 
-    __slots__ = ("cancel", "kind", "send_time", "subrequest", "target")
+    __slots__ = ("call_id", "cancel", "kind", "send_time", "subrequest", "target")
 
     cancel: Callable[[], object]
+    call_id: int  # Only a remote attempt has one.
 
     def __init__(self, subrequest: Subrequest[UnitT], target: Target, kind: AttemptKind, now: float) -> None:
         self.subrequest = subrequest

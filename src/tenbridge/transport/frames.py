@@ -19,7 +19,8 @@ WIRE_VERSIONS = {
 # Body length, kind, method code, call id, timeout in seconds, clock. A request carries the sender's clock.
 # A reply carries that clock plus the service time, from which the caller derives the network round trip.
 HEADER = struct.Struct("<IBIIfd")
-REQUEST, NOTIFICATION, CANCEL, REPLY, ERROR = range(5)
+# PROGRESS has no body, and says that the server is working on an open call.
+REQUEST, NOTIFICATION, CANCEL, REPLY, ERROR, PROGRESS = range(6)
 
 FrameHandler = Callable[[int, int, int, float, float, bytes], None]
 

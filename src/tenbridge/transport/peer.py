@@ -33,6 +33,7 @@ from tenbridge.transport.frames import (
     ERROR,
     HEADER,
     NOTIFICATION,
+    PROGRESS,
     REPLY,
     REQUEST,
     decode_error,
@@ -41,6 +42,7 @@ from tenbridge.transport.frames import (
 MIN_RECONNECT_DELAY_S = 0.05
 MAX_RECONNECT_DELAY_S = 0.5
 MAX_UNSENT_CALLS = 1_024
+MAX_PROGRESSING_CALLS = 128
 # Bounds the kernel's SYN backoff, so that a healed partition is noticed promptly.
 SYN_TIMEOUT_S = 3.0
 PING_TIMEOUT_S = 2.0
@@ -71,10 +73,15 @@ class ClientConnection(Connection):
     def handle_frame(
         self, kind: int, method_code: int, call_id: int, timeout_s: float, clock: float, body: bytes
     ) -> None:
-        if kind != REPLY and kind != ERROR:
-            raise CorruptionError(f"frame kind={kind} is not a reply")
         peer = self._peer
         peer.last_receive_time = now = read_clock()
+        if kind != REPLY and kind != ERROR:
+            if kind != PROGRESS:
+                raise CorruptionError(f"frame kind={kind} is not a reply")
+            peer.progress_times[call_id] = now
+            if len(peer.progress_times) > MAX_PROGRESSING_CALLS:
+                del peer.progress_times[next(iter(peer.progress_times))]
+            return
         call = self._calls.pop(call_id, None)
         if call is None:
             return
@@ -197,6 +204,8 @@ class Peer:
         # Whether the channel for calls that are not bulk has a connection.
         self.is_connected = False
         self.last_receive_time = 0.0
+        # When the peer last reported progress, by the ids of recent calls.
+        self.progress_times: dict[int, float] = {}
         self._ping_time = 0.0
         self.round_trip_s = 0.0
         self.on_disconnect: Callable[[str], None] | None = None

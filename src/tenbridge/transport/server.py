@@ -24,7 +24,16 @@ from tenbridge.protocol.method import Identity, Method, classify_caller
 from tenbridge.security.tls import TrustStore
 from tenbridge.transport.connection import Connection
 from tenbridge.transport.flushing import Flusher
-from tenbridge.transport.frames import CANCEL, ERROR, HEADER, NOTIFICATION, REPLY, REQUEST, encode_error
+from tenbridge.transport.frames import (
+    CANCEL,
+    ERROR,
+    HEADER,
+    NOTIFICATION,
+    PROGRESS,
+    REPLY,
+    REQUEST,
+    encode_error,
+)
 
 logger = logging.getLogger(__name__)
 
@@ -59,6 +68,10 @@ class IncomingCall:
 
     def fail(self, error: TenbridgeError) -> None:
         self._finish_call(ERROR, encode_error(error))
+
+    def report_progress(self) -> None:
+        if self.is_open:
+            self._connection.send_frame(HEADER.pack(0, PROGRESS, 0, self._call_id, 0, 0), b"")
 
     def discard(self) -> None:
         """End the call without a reply, which the caller must not depend on."""

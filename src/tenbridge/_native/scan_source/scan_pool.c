@@ -100,7 +100,7 @@ static void run_step(Worker *worker, ScanTask *task) {
     bool has_memory = reserve_bytes(&worker->parts, part_bytes + 1);
     TermPart *parts = (TermPart *)worker->parts.data;
     if (has_memory && part_bytes) memcpy(parts, call->batch.parts, part_bytes);
-    double time_limit = call->time_limit - task->service_s, start_time = read_clock();
+    double start_time = read_clock();
     pthread_mutex_unlock(&pool->mutex);
 
     /* A thread can be preempted while it reads its CPU clock, so it does not hold the mutex then. */
@@ -109,7 +109,7 @@ static void run_step(Worker *worker, ScanTask *task) {
     worker->task = task, worker->start_cpu_s = start_cpu_s;
     pthread_mutex_unlock(&pool->mutex);
     SearchResult result = {.status = SEARCH_OUT_OF_MEMORY};
-    if (has_memory) result = run_queries(call, start, stop, parts, worker->workspaces, time_limit);
+    if (has_memory) result = run_queries(call, start, stop, parts, worker->workspaces, call->time_limit);
     double service_s = read_clock() - start_time, cpu_s = read_cpu_time(CLOCK_THREAD_CPUTIME_ID) - start_cpu_s;
 
     pthread_mutex_lock(&pool->mutex);

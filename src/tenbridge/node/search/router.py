@@ -215,7 +215,7 @@ class SiteSearch(FanoutDriver[Shards, ShardReply]):
     """Gives `report` the merged hits of the shards of `shard_routes`, or a failure.
 
     The `shards` of `request` are ignored. A `started_scan` is the first attempt of the only route.
-    `on_progress` is called once if the own scan is long but running.
+    `on_progress` is called repeatedly while the own scan is long but running.
     """
 
     def __init__(
@@ -319,12 +319,12 @@ class SiteSearch(FanoutDriver[Shards, ShardReply]):
                 return attempt.send_time + routes.estimate_start_delay()
             return super().compute_useful_hedge_time(subrequest)
         scan_s = own_scan.measure_scan_time()
-        if is_local and scan_s > MIN_SHARD_HEDGE_DELAY_S and self._on_progress is not None:
-            self._on_progress()
-            self._on_progress = None
         delay_s = routes.estimate_start_delay() + attempt.target.link.round_trip_s
         if is_local or _has_predictable_cost(self._request.batch):
             delay_s += HEDGE_FACTOR * (scan_s + own_scan.measure_queue_delay(read_clock()))
+        is_running = scan_s > MIN_SHARD_HEDGE_DELAY_S and attempt.send_time + delay_s > read_clock()
+        if is_running and self._on_progress is not None:
+            self._on_progress()
         return max(attempt.send_time + delay_s, super().compute_useful_hedge_time(subrequest))
 
     def record_reply(self, attempt: Attempt[Shards], reply: ShardReply, now: float) -> None:

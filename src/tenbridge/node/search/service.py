@@ -41,6 +41,7 @@ from tenbridge.protocol.search import (
     ShardRequest,
     SiteReply,
     SiteRequest,
+    Tie,
 )
 from tenbridge.protocol.versions import Signed
 from tenbridge.transport.network import IncomingCall, Network
@@ -171,14 +172,18 @@ class SearchService:
         policy_revision: int | None,
         send_reply: Callable[[ShardReply], None],
     ) -> Callable[[], object] | None:
-        is_backup, cancel_backup = False, None
-        if request.tie is not None and not (is_backup := request.tie.is_backup):
-            # The backup would only repeat a scan that is slow because of its queries.
-            cancel_backup = partial(self._backups.cancel_backup, call, request.tie)
+        is_backup = request.tie is not None and request.tie.is_backup
         shard_request = ShardRequest(batch, (), call.caller.site, policy_revision, is_backup)
         now = read_clock()
         deadline = now + DEADLINE_FRACTION * (call.deadline - now)
-        return routes.start_search(shard_request, deadline, send_reply, now, cancel_backup)
+        on_progress = partial(self._report_progress, call, request.tie)
+        return routes.start_search(shard_request, deadline, send_reply, now, on_progress)
+
+    def _report_progress(self, call: IncomingCall, tie: Tie | None) -> None:
+        """A hedge or backup would only repeat a scan that is slow because of its queries."""
+        call.report_progress()
+        if tie is not None and not tie.is_backup:
+            self._backups.cancel_backup(call, tie)
 
     def _send_refusal(
         self, call: IncomingCall, request: SiteRequest, send_reply: Callable[[ShardReply], None]
