@@ -2,9 +2,12 @@
 
 import argparse
 import os
+import threading
 import time
 from collections import defaultdict
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
 
@@ -29,6 +32,7 @@ POLL_INTERVAL_S = 0.5
 STEADY_DURATION_S = 10
 RESIZE_TIMEOUT_S = 3_600
 WINDOW_S = 5
+SYNC_PROBE_INTERVAL_S = 0.05
 DISK_PROBE_BYTES = 1 << 30
 
 
@@ -71,6 +75,36 @@ def describe_windows(outcomes: list[Outcome]) -> str:
         for _, window in sorted(windows.items())
     ]
     return f"  search p50/p99 ms and !failures per {WINDOW_S} s: {' '.join(cells)}"
+
+
+@contextmanager
+def sample_machine(directory: Path) -> Iterator[list[str]]:
+    """All nodes share one disk and its cores. Collect, for each window, how contended those are."""
+    cells: list[str] = []
+    is_stopped = threading.Event()
+
+    def read_ticks() -> np.ndarray:
+        return np.array(Path("/proc/stat").read_text().split()[1:9], float)
+
+    def take_samples() -> None:
+        with (directory / "sync-probe").open("wb", buffering=0) as file:
+            while not is_stopped.is_set():
+                ticks, end_time, longest_s = read_ticks(), time.monotonic() + WINDOW_S, 0.0
+                while (start_time := time.monotonic()) < end_time and not is_stopped.is_set():
+                    file.write(b"0")
+                    os.fsync(file.fileno())
+                    longest_s = max(longest_s, time.monotonic() - start_time)
+                    time.sleep(SYNC_PROBE_INTERVAL_S)
+                user, nice, system, *_, stolen = (read_ticks() - ticks) / os.sysconf("SC_CLK_TCK") / WINDOW_S
+                cells.append(f"{user + nice + system:.0f}/{stolen:.0f}/{1e3 * longest_s:.0f}")
+
+    with ThreadPoolExecutor(1) as executor:
+        sampling = executor.submit(take_samples)
+        try:
+            yield cells
+        finally:
+            is_stopped.set()
+        sampling.result()
 
 
 def measure_disk_rate(directory: Path) -> float:
@@ -169,15 +203,17 @@ def main() -> None:
             print(f"one node: {size}; disk: {measure_disk_rate(directory) / 1e6:.0f} MB/s", flush=True)
             for step in arguments.steps:
                 timeline = MoveTimeline()
-                traffic.run_beside(
-                    partial(run_step, step, api, launcher, admin, timeline),
-                    arguments.search_rate,
-                    arguments.put_rate,
-                )
+                with sample_machine(directory) as machine_cells:
+                    traffic.run_beside(
+                        partial(run_step, step, api, launcher, admin, timeline),
+                        arguments.search_rate,
+                        arguments.put_rate,
+                    )
                 searches, puts = format_outcomes(traffic.searches), format_outcomes(traffic.puts)
                 print(f"{step}: searches {searches}; puts {puts}")
                 if step != "steady":
                     print(timeline.describe_move(), describe_windows(traffic.searches), sep="\n", flush=True)
+                print(f"  busy cores/stolen cores/longest fsync ms: {' '.join(machine_cells)}", flush=True)
     finally:
         local.stop()
 

@@ -69,3 +69,12 @@ As that review proposed, the wait now counts against the recovery's timeout.
 A second review, of eb1f7d0e, found the runs of 40 s or more unchanged, and the recovery's timeout and the minimum success rates as strict as before. One thing was **weaker** in shorter runs:
 the whole workload ran for up to 10 s without faults, and those searches entered the samples of `confirmations` (5% may fail) and of recall. **Restored:** the workload stops with the faults again, and only the probes
 continue, at ten per second. They have no site filter, so they do not count for `confirmations`. At most 100 enter the recall's sample.
+
+## Two later changes
+
+| Test | Change | Result |
+|---|---|---|
+| The `ranking` checker | A node counts as lost while status shows its replica of shard 0 awaiting a lost peer | The former check was wrong: the manual requires that wait. The exemption needs a node that a fault holds, and a status within 5 s. It trusts `awaited_peers`, so it would excuse a wait for a demoted node; `demotion` checks that. |
+| `test_retry_with_a_new_key_finds_the_chunks_that_a_failed_write_left` | Uses a row of shard 0, and stops shard 1 instead of the reverse | **Weaker, by decision:** an update in a restored shard now needs shard 0 ([recovery-trial.md](recovery-trial.md)). The assertions are unchanged. |
+| The `upgrades` checker | The recovery stage's poll may get `version_not_ready` | The former check was wrong: that poll asks for a version that is still being built. No other search is exempt, and the stage still fails unless the poll succeeds. |
+| The `--sharing` scenario | Its workload lasts 40 s, and ends with an unfiltered search | As strict: it limits no share of failures. In CI's run of 15 s, hits are required only after the faults, and no minimum of answered searches applies. |

@@ -10,8 +10,11 @@ from tenbridge.replication.settings import LogLimits, Timing
 TIMING = Timing(lease_duration_s=80)
 
 
-def list_blocked_times(lags_s):
-    """Return the seconds at which an applied entry awaits a follower that lags by `lags_s[second]`."""
+def list_blocked_times(lags_s, disconnection_time=None):
+    """Return the seconds at which an applied entry awaits a follower that lags by `lags_s[second]`.
+
+    The follower sends no reply while its lag is None.
+    """
     start, configuration = Position(0, 0), create_configuration(["leader", "follower"])
     log = ReplicaLog(StoredLog(term=1, base=start, entries=[]), start, configuration, LogLimits())
     leadership = Leadership(0, 1, "leader", log, TIMING, LogLimits(), 0, {"follower": 0})
@@ -19,7 +22,10 @@ def list_blocked_times(lags_s):
     for now, lag_s in enumerate(lags_s):
         log.append(Entry(1, b"payload"))
         log.applied_index = log.last_index
-        leadership.receive_ack("follower", AppendAck(0, 1, 0, 1, log.applied_index - lag_s), now)
+        if now == disconnection_time:
+            leadership.stop_awaiting("follower")
+        if lag_s is not None:
+            leadership.receive_ack("follower", AppendAck(0, 1, 0, 1, log.applied_index - lag_s), now)
         leadership.update_visible_index(now)
         if leadership.visible_index < log.applied_index:
             assert now < leadership.apply_deadline <= now + TIMING.apply_timeout_s
@@ -41,3 +47,9 @@ def test_follower_is_awaited_again_after_applying_an_entry_in_time():
 
 def test_late_follower_is_awaited_again_after_one_timeout_without_lag():
     assert list_blocked_times([0] + [13] * 12 + [0] * 10 + [1]) == [*range(1, 11), 23]
+
+
+def test_disconnected_follower_is_not_awaited_until_it_has_caught_up():
+    lags_s = [0, None, None, None, 4, 0, 1]
+    assert list_blocked_times(lags_s) == [1, 2, 3, 4, 6]
+    assert list_blocked_times(lags_s, disconnection_time=2) == [1, 6]

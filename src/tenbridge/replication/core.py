@@ -214,6 +214,8 @@ class ReplicaCore:
     def report_disconnect(self, peer: str, now: float) -> None:
         if peer == self.leader:
             self._election.expedite_campaign(now)
+        elif self.leadership is not None:
+            self.leadership.stop_awaiting(peer)
 
     # Timers
 

@@ -102,11 +102,18 @@ class Leadership:
             )
             self._group_followers()
 
+    def stop_awaiting(self, peer: str) -> None:
+        """Acknowledge entries without `peer`, which has stopped or replays its log, until it catches up."""
+        if (follower := self.followers.get(peer)) is not None:
+            follower.awaited_from = NEVER
+
     def receive_ack(self, sender: str, ack: AppendAck, now: float) -> None:
         follower = self.followers[sender]
         follower.contact_time = follower.reply_time = now
         if ack.epoch != follower.epoch:
             return
+        if follower.awaited_from == NEVER and ack.applied_index >= self._log.applied_index:
+            follower.awaited_from = now
         follower.is_writable, follower.exchange_index = ack.is_writable, ack.exchange_index
         follower.applied_index = max(follower.applied_index, ack.applied_index)
         if ack.probe_ages_s is not None and ack.match_index >= follower.probe_report_index:

@@ -33,9 +33,12 @@ class HiddenRecords:
         """A database that was just opened or installed does not tell which records its last entries hid."""
         self._unknown_time = read_clock()
 
+    def has_unknown_ids(self) -> bool:
+        return read_clock() - self._unknown_time < self.retention_s
+
     def contains_any(self, document_ids: Iterable[str]) -> bool:
         """`document_ids` must include the first chunk of each record."""
         min_time = read_clock() - self.retention_s
-        return self._unknown_time > min_time or any(
+        return self.has_unknown_ids() or any(
             self._hiding_times.get(each, min_time) > min_time for each in document_ids
         )

@@ -150,6 +150,10 @@ class SegmentSharing:
                 voters.append(peer)
             if has_all_rows and set(placement.get_hosted_shards(peer.name)) == replicas.keys():
                 equal_nodes.append((peer, timeout_s))
+        if voters:
+            # Each source has its own budget, so the new replicas of a shard start at different voters.
+            offset = sum(name < self._name for name in placement.list_learners(min(shards))) % len(voters)
+            voters = voters[offset:] + voters[:offset]
         voters.sort(key=lambda peer: len(placement.get_hosted_shards(peer.name)))
         return [(peer, 0.0) for peer in voters] + equal_nodes
 

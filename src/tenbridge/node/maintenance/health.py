@@ -34,12 +34,16 @@ class Impairment(Flag):
     TERMS_MISSING = auto()
     TERMS_STALLED = auto()
     BACKFILL_STALLED = auto()
+    # Just after its database is opened, a leader's puts are barriers, which await an absent replica's lease.
+    RECENTLY_OPENED = auto()
 
 
-# A leader with one of these resigns. Disk lag is not among them, because the log itself acts on that.
-BLOCKS_WRITES = ~(Impairment.DISK_SLOW | Impairment.DISK_LAGGED | Impairment.BACKFILL_STALLED)
 # A preferred leader with one of these does not ask for its shard.
 BLOCKS_LEADERSHIP = ~Impairment.BACKFILL_STALLED
+# A follower with one of these is the last choice as a successor. The log itself acts on disk lag.
+BLOCKS_SUCCESSION = BLOCKS_LEADERSHIP & ~(Impairment.DISK_SLOW | Impairment.DISK_LAGGED)
+# A leader with one of these resigns.
+BLOCKS_WRITES = BLOCKS_SUCCESSION & ~Impairment.RECENTLY_OPENED
 # Peers do not wait for the build of a node with one of these.
 BLOCKS_BUILD = Impairment.DISK_SLOW | Impairment.WEIGHTS_STALLED | Impairment.BACKFILL_STALLED
 
@@ -93,6 +97,7 @@ class NodeHealth:
         return self.assess_node() | _combine_impairments(
             {
                 Impairment.DISK_LAGGED: replica.log.has_recent_disk_lag,
+                Impairment.RECENTLY_OPENED: replica.state.hidden_records.has_unknown_ids(),
                 Impairment.DATABASE_CORRUPT: replica.state.directory.is_marked_corrupt(),
                 Impairment.ENCODER_MISSING: record is not None
                 and record.active.sha256 not in self._slots.encoders,

@@ -6,7 +6,7 @@ A leader embeds its shard's writes, so a site that has all leaders on one node w
 import asyncio
 
 from tenbridge.clock import read_clock
-from tenbridge.node.maintenance.health import BLOCKS_LEADERSHIP, BLOCKS_WRITES, NodeHealth
+from tenbridge.node.maintenance.health import BLOCKS_LEADERSHIP, BLOCKS_SUCCESSION, BLOCKS_WRITES, NodeHealth
 from tenbridge.node.state.shards import LocalShards, ShardReplica
 from tenbridge.protocol.configuration import ReplicaState
 from tenbridge.service import TaskSet
@@ -40,8 +40,9 @@ class LeadershipBalancer:
 
     async def _update_leaderships(self) -> None:
         for shard, replica in self._shards.replicas.items():
-            is_writable = not self._health.assess_replica(replica) & BLOCKS_WRITES
-            replica.log.set_writable(is_writable)
+            impairments = self._health.assess_replica(replica)
+            replica.log.set_writable(not impairments & BLOCKS_SUCCESSION)
+            is_writable = not impairments & BLOCKS_WRITES
             self._failed_check_counts[shard] = 0 if is_writable else self._failed_check_counts[shard] + 1
             if self._failed_check_counts[shard] >= RESIGNATION_CHECK_COUNT:
                 replica.log.resign_to_writable_follower()
