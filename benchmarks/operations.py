@@ -156,9 +156,9 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as directory:
         launcher = Launcher(Path(directory))
         try:
-            state = launcher.start_cluster(
-                {"sites": 2, "replicas": arguments.replicas, "nodes_per_site": arguments.replicas}, {}
-            )
+            topology = {"sites": 2, "replicas": arguments.replicas, "nodes_per_site": arguments.replicas}
+            # An automatic round would expire the cursors of the timed pages.
+            state = launcher.start_cluster(topology, {"first_round_document_count": 0})
             if arguments.pretrained:
                 activate_pretrained_model(state, arguments.pretrained)
             measure_loading(state, launcher.directory, document_count)

@@ -2,8 +2,10 @@
 
 import io
 import re
+import shutil
 import sys
 from collections.abc import Iterable, Sequence
+from itertools import zip_longest
 from typing import TYPE_CHECKING
 
 import msgspec
@@ -49,16 +51,37 @@ def create_console(*, stderr: bool = False) -> "Console":
 
 def print_table(headers: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
     """Print one line per row, unless the terminal is too narrow. None appears as "-"."""
+    from rich.cells import cell_len
+
+    lines = [[header.upper() for header in headers], *[list(map(_format_cell, row)) for row in rows]]
+    widths = [max(map(cell_len, column)) for column in zip_longest(*lines, fillvalue="")]
+    if sys.stdout.isatty() and sum(widths) + 2 * (len(widths) - 1) > shutil.get_terminal_size().columns:
+        texts = _fold_table(lines)
+    else:
+        # Rich's table takes almost a millisecond per row.
+        texts = [
+            "  ".join(
+                [cell + " " * (width - cell_len(cell)) for cell, width in zip(line, widths, strict=False)]
+            )
+            for line in lines
+        ]
+    print("\n".join(map(str.rstrip, texts)), flush=True)
+
+
+def _format_cell(value: object) -> str:
+    return "-" if value is None else escape_controls(str(value).replace("\n", "\\n")).expandtabs()
+
+
+def _fold_table(lines: list[list[str]]) -> list[str]:
     from rich.table import Table
     from rich.text import Text
 
     table = Table(box=None, pad_edge=False)
-    for header in headers:
-        table.add_column(header.upper(), overflow="fold")
-    for row in rows:
-        cells = ("-" if cell is None else str(cell).replace("\n", "\\n") for cell in row)
-        table.add_row(*(Text(escape_controls(cell)) for cell in cells))
+    for header in lines[0]:
+        table.add_column(header, overflow="fold")
+    for line in lines[1:]:
+        table.add_row(*map(Text, line))
     console = create_console()
     with console.capture() as capture:
         console.print(table)
-    print("\n".join(line.rstrip() for line in capture.get().splitlines()), flush=True)
+    return capture.get().splitlines()
