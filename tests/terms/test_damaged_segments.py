@@ -17,6 +17,7 @@ from tenbridge.index.version_index import VersionIndex
 from tenbridge.protocol.documents import Document
 from tenbridge.terms import segment
 from tenbridge.terms.conditions import encode_bound_range, encode_word_ranges
+from tenbridge.terms.names import encode_names
 from tenbridge.terms.text import hash_term
 from tests.index.support import create_vectors, overwrite_bytes
 from tests.terms.support import TermShard
@@ -67,6 +68,9 @@ def test_no_damaged_block_changes_a_result(shard, tmp_path, create_damage):
             (native.probe_ranges, view.get_segments(), ranges, last_rows, ROW_COUNT),
             (scan.search, vectors[0].data, (10,), lexical),
         ]
+    for names in (["rates the"], [f"{WORDS[-1]} the", f"rate {10**9}"], ["ab the"]):
+        table = encode_names(names)
+        reads.append((native.select_name_rows, view.get_segments(), table, shard.rows.liveness, ROW_COUNT))
     expected_results = [function(*arguments) for function, *arguments in reads]
     (path,) = shard.directory.iterdir()
     content = path.read_bytes()
