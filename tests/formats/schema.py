@@ -31,7 +31,7 @@ from tenbridge.storage.commands import Command
 from tenbridge.storage.document_store import FORMAT_VERSION
 from tenbridge.terms.filters import create_selection
 from tenbridge.terms.text import find_identifiers
-from tenbridge.transport.frames import HEADER
+from tenbridge.transport import frames
 
 DIRECTORY = Path(__file__).with_name("schemas")
 DIGEST_FILE = "released.sha256"
@@ -196,7 +196,10 @@ def list_example_lines():
 
 def create_schema():
     schema = Schema(*list_roots(), Command)
-    schema.lines[FIRST_LEVEL] |= {f"frame header={HEADER.format}", f"shard format={FORMAT_VERSION}"}
+    schema.lines[FIRST_LEVEL] |= {f"frame header={frames.HEADER.format}", f"shard format={FORMAT_VERSION}"}
+    # An unknown kind of frame closes the connection, so these constants cannot change at any level.
+    constants = {name: value for name, value in vars(frames).items() if type(value) is int}
+    schema.lines[FIRST_LEVEL] |= {f"frame {k}={v}" for k, v in constants.items() if not k.endswith("_LEVEL")}
     schema.lines[FIRST_LEVEL] |= list_example_lines()
     return schema
 
