@@ -120,6 +120,17 @@ class Requests:
             f"delete a case of {20 * scale}": self.create_case_delete,
             "request access": self.create_access_request,
             "approve access": self.create_approval,
+            "watch an account": lambda: self.create_watch(str(10**11 + self._choose_index()), []),
+            "watch a name": lambda: self.create_watch(
+                "", [f"--name={(name := create_text(2))}"], names=[name]
+            ),
+            "watch a word of 0.3%": lambda: self.create_watch("", ["--term", WORDS[0]], terms=WORDS[:1]),
+            "list the watches": lambda: Request(
+                "analyst", "GET /v1/watches", None, Client.list_watches, ["watch", "list"], site=FOREIGN_SITE
+            ),
+            "list 1,000 watch events": self.create_event_listing,
+            "delete a watch": self.create_watch_deletion,
+            "send feedback": self.create_feedback,
             "create a token": self.create_token_request,
             "revoke a token": self.create_revocation,
             "change the policy": self.create_policy_change,
@@ -259,6 +270,41 @@ class Requests:
             {"revision": revision, "full_text": True},
             lambda client: client.approve_access_request(request_id, revision, full_text=True),
             ["access", "approve", request_id, "--revision", revision, "--full-text"],
+        )
+
+    def create_watch(self, query: str, flags: list[str], **options: Any) -> Request:
+        search = {"query": query, **options}
+        command = ["watch", "create", query, *flags]
+        return Request(
+            "analyst",
+            "POST /v1/watches",
+            {"search": search},
+            lambda client: client.create_watch(**search),
+            command,
+            site=FOREIGN_SITE,
+        )
+
+    def create_event_listing(self) -> Request:
+        if not self._analyst.list_watch_events().events:
+            self._analyst.create_watch(terms=["watched"])
+            self._loader.put_documents({"id": self._create_name(), "text": "watched"} for _ in range(1_000))
+        while len(self._analyst.list_watch_events().events) < 1_000:
+            time.sleep(0.1)
+        return Request("analyst", "GET /v1/watch-events", None, Client.list_watch_events, ["watch", "events"])
+
+    def create_watch_deletion(self) -> Request:
+        watch_id = self._analyst.create_watch(terms=WORDS[:1]).watch_id
+        route, command = f"DELETE /v1/watches/{watch_id}", ["watch", "delete", watch_id]
+        return Request("analyst", route, None, lambda client: client.delete_watch(watch_id), command)
+
+    def create_feedback(self) -> Request:
+        query, name = create_text(5), str(self._choose_index())
+        return Request(
+            "analyst",
+            "POST /v1/feedback",
+            {"query": query, "id": name, "relevant": True},
+            lambda client: client.send_feedback(query, name, True),
+            ["feedback", query, name, "--relevant"],
         )
 
     def create_token_request(self) -> Request:

@@ -24,6 +24,7 @@ from tests.faults.runner import record_run
 from tests.faults.schedule import LocalInjector
 from tests.faults.sharing_workload import record_sharing_run
 from tests.faults.upgrades import RandomUpgradeInjector, UpgradeInjector
+from tests.faults.watch_workload import record_watch_run
 
 # Small weights, builds that last seconds, and activation without a late site after a few seconds.
 SETTINGS = {"encoder_buckets": 4096, "reembed_rate_limit": 2000, "rollout_timeout_s": 8}
@@ -45,6 +46,7 @@ def parse_arguments():
     workload.add_argument("--large-k", action="store_true", help="add overlapping searches with k >= 64")
     workload.add_argument("--cursors", action="store_true", help="add searches that follow their cursors")
     workload.add_argument("--sharing", action="store_true", help="run the share filter workload instead")
+    workload.add_argument("--watches", action="store_true", help="run the workload of watches instead")
     workload.add_argument("--full-recall", action="store_true", help="the consortium has recall_target=1")
     workload.add_argument("--abstaining-sites", type=int, default=0, help="so many opt out of training")
     workload.add_argument("--min-cutovers", type=int, default=1)
@@ -154,6 +156,7 @@ async def record_history(arguments, cluster, injector):
     )
     with Recorder(arguments.output_directory, parameters) as recorder:
         record = record_sharing_run if arguments.sharing else record_run
+        record = record_watch_run if arguments.watches else record
         await record(cluster, injector, recorder, arguments.seed, arguments.duration, size)
 
 

@@ -7,6 +7,7 @@ import msgspec
 from tests.faults.analysis import Analysis
 from tests.faults.checkers import CHECKERS
 from tests.faults.checkers.sharing import check_sharing
+from tests.faults.checkers.watches import check_watches
 from tests.faults.demotion import check_demotion
 from tests.faults.failover import check_failover
 from tests.faults.history import load_history
@@ -25,6 +26,8 @@ def check_history(output_directory, staleness_s=SEARCHABLE_WITHIN_S):
     checkers = CHECKERS | {"failover": check_failover, "demotion": check_demotion}
     if analysis.history.select("sharing_write"):
         checkers = {"sharing": check_sharing}
+    if analysis.history.select("watch_write"):
+        checkers = {"watches": check_watches}
     for name, checker in checkers.items():
         violations = [{"message": message, "records": records} for message, records in checker(analysis)]
         results[name] = {"violation_count": len(violations), "violations": violations[:SAVED_VIOLATION_COUNT]}

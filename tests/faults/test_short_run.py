@@ -35,6 +35,10 @@ def test_share_filters_hold_under_seeded_faults(tmp_path):
     run_harness(tmp_path / "run", "--sharing --unprivileged --seed=1 --sites=3 --duration=15")
 
 
+def test_watches_give_one_event_per_match_under_seeded_faults(tmp_path):
+    run_harness(tmp_path / "run", "--watches --unprivileged --seed=1 --sites=3 --duration=20")
+
+
 def test_sites_survive_a_second_fault_after_a_demotion(tmp_path):
     options = "--duration=1 --sites=4 --shards=2 --coordinators=1 --documents=500"
     figures = run_harness(tmp_path / "run", options, "demotion", common_options="")

@@ -9,8 +9,9 @@ from typing import NamedTuple
 from tests.faults.history import NO_RESPONSE, Record
 
 EVENT_WITHIN_S = 60
-# With up to four sites, a watch shows a delay once its last complete poll is nine seconds old.
-STATUS_WITHIN_S = 10
+# With up to four sites, a watch shows a delay once its last complete poll is 9 s old.
+# That poll may have read under a lease, which lags by up to 2.75 s.
+STATUS_WITHIN_S = 12
 KINDS = ("write", "creation", "deletion", "list", "events", "final_events", "policy")
 
 
@@ -106,14 +107,15 @@ class WatchHistory:
 
 def check_watches(analysis):
     history = analysis.history
-    if not history.select("watch_creation"):
-        return
     watches = WatchHistory(history)
     for record in history.select(*(f"watch_{kind}" for kind in KINDS)):
         if record.status not in (200, 201, 429, 503, NO_RESPONSE):
             yield f"kind={record.kind} got status={record.status}", [record]
     for record in history.select("unexpected_exit"):
         yield f"names={record.response['names']} exited without a fault", [record]
+    for record in history.select("stage"):
+        if not record.response["is_complete"]:
+            yield f"stage={record.request['name']} has timed out", [record]
     yield from _check_events(watches)
     yield from _check_lists(watches)
     read_times = {key: record.end for key, record in reversed(watches.events)}

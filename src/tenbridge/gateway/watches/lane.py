@@ -125,6 +125,8 @@ class LanePoller:
         # Converts `read_clock` to a time that the site's clock has passed. None until the site has answered.
         self._site_offset_s: float | None = None
         self._commit_time = self._poll_time = self._baseline_time = -math.inf
+        # When the unfinished poll began. It is infinite without one, and None if that is unknown.
+        self._scan_start_time: float | None = None if progress.position else math.inf
         self._has_new_watch = asyncio.Event()
 
     def add_watch(self, watch: CompiledWatch) -> None:
@@ -195,9 +197,13 @@ class LanePoller:
         scan = await self._scan_site(contents, self._progress.position)
         await self._commit_matches([(match.number, match.document_id) for match in scan.matches])
         self._progress = replace(self._progress, position=scan.position)
+        if self._scan_start_time is not None:
+            self._scan_start_time = min(self._scan_start_time, start_time)
+            if scan.is_complete:
+                self._record_check(self._scan_start_time)
+                self._poll_time = self._scan_start_time + self._get_interval()
         if scan.is_complete:
-            self._record_check(start_time)
-            self._poll_time = start_time + self._get_interval()
+            self._scan_start_time = math.inf
         if read_clock() >= self._commit_time + POSITION_COMMIT_INTERVAL_S:
             await self._commit_update(self._progress)
             self._commit_time = read_clock()
@@ -248,6 +254,8 @@ class LanePoller:
             broad_numbers=self._progress.broad_numbers | baseline.broad_numbers,
         )
         await self._commit_update(progress, baselines=baselines)
+        if position != self._progress.position:
+            self._scan_start_time = None
         self._progress = progress
         for number in baseline.watches:
             if watch := self._pending.pop(number, None):
