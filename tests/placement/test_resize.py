@@ -143,6 +143,20 @@ def test_provisioned_site_replaces_its_nodes_and_a_removed_node_returns(start_cl
     train_model(cluster, [cluster.create_client(each, "loader") for each in cluster.site_names])
 
 
+def test_gateway_reads_hits_from_moved_replicas_and_starts_with_an_outdated_entry(start_cluster):
+    cluster = start_cluster(settings=SETTINGS, sites=1, shards=1, spares_per_site=2)
+    put_texts(cluster, TEXTS)
+    admin, analyst = cluster.create_client(role="admin"), cluster.create_client(read_retry_timeout_s=60)
+    names = list_nodes(2, 3, 4)
+    admin.resize_site({name: cluster.get_process(name).addresses[0] for name in names})
+    wait_for_placement(admin, lambda shards: list(shards) == names)
+    cluster.kill(*list_nodes(0, 1, 2))
+    text = next(iter(TEXTS.values()))
+    assert analyst.search(text, k=1).hits[0].text == text
+    cluster.restart(f"{SITE}-gateway-0")
+    assert analyst.search(text, k=1).hits[0].text == text
+
+
 def test_invalid_resize_changes_nothing(start_cluster):
     cluster = start_cluster(settings=SETTINGS, sites=1, shards=2)
     admin, state = cluster.create_client(role="admin"), cluster.state

@@ -33,9 +33,15 @@ class DocumentFetcher:
     def __init__(self, network: Network, consortium: Consortium, tasks: TaskSet) -> None:
         self._network = network
         self._tasks = tasks
-        self._site = site = consortium.get_site(network.identity.site)
+        self._site = consortium.get_site(network.identity.site)
         policy = create_hedge_policy(CostClass.SHORT, consortium.settings.max_hedges, MIN_SHARD_HEDGE_DELAY_S)
-        self._routes = create_shard_routes(network, site, policy)
+        site = network.get_site(self._site.name)
+
+        def update_routes() -> None:
+            self._routes = create_shard_routes(network, site.entry, policy)
+
+        update_routes()
+        site.watch_placement(update_routes)
         self._cost_meter = BatchCostMeter()
 
     def start_fetch(self, outcome: Outcome, deadline: float) -> "tuple[set[int], DocumentFetch | None]":
