@@ -7,7 +7,8 @@
  * `dense_bound` starts as the product of the norms. The vector search runs only if a row without terms could be a
  * hit, or once a lower bound would have saved more than it costs. Its hits are scored, and the last is the new bound.
  *
- * With a `miss_share`, the first vector search is partial, which trades recall for time
+ * With a `miss_share`, the first vector search is partial, and so are deeper ones if terms dominate the k-th score. That
+ * trades recall for time, and a search is completed if the hits may depend on it
  * (journal/lexical-first-scan.md).
  */
 #define _DEFAULT_SOURCE
@@ -31,6 +32,7 @@ enum {
     /* A partial vector search finds about half of the best rows, and its hit at ESTIMATE_RANK is the bound. */
     ESTIMATE_LIMIT = 12,
     ESTIMATE_RANK = 5,
+    MAX_PARTIAL_LIMIT = 1 << 12,
 };
 
 /* Rounding to float16 lengthens a unit vector by at most 2^-11. */
@@ -40,6 +42,9 @@ static const float ESTIMATE_EFFORT = 1.0f / 32;
 static const float TAIL_SPREADS = 3;
 /* Few hits come from far beyond the k-th inner product, so the effort falls with a power of the limit. */
 static const float MAX_EFFORT_EXPONENT = 0.4f, EFFORT_EXPONENT_PER_MISS_SHARE = 16;
+/* Once the k-th score is this many spreads above the bound, a deeper search mainly serves to lower the bound. It gets
+ * this share of its effort, unless over this share of the hits then has or nearly has an inner product above it. */
+static const float MIN_PARTIAL_SPREADS = 20, PARTIAL_EFFORT = 0.1f, MAX_DEPENDENT_SHARE = 0.5f;
 
 /* The constants below decide where time is spent. Costs are in seconds, with cold caches. */
 static const float BYTE_COST = 0.25e-9f, LOOKUP_COST = 80e-9f, VECTOR_COMPONENT_COST = 0.75e-9f;
@@ -59,6 +64,8 @@ struct HybridWorkspace {
     QueryTerms terms;
     CandidateQueue queue;
     Buffer lists;
+    Hit partial_hits[MAX_PARTIAL_LIMIT];
+    uint64_t partial_filter[MAX_PARTIAL_LIMIT];
 };
 
 typedef struct {
@@ -70,8 +77,8 @@ typedef struct {
     float vector_cost;
     float dense_bound;      /* No row but the hits of the vector search has a higher inner product. */
     bool is_bound_estimate; /* The vector search was partial, so some rows do. */
-    size_t dense_limit;     /* Of the last complete vector search, or 0. */
-    Hit estimate_hits[ESTIMATE_LIMIT]; /* With their hybrid scores. */
+    size_t dense_limit;     /* Of the last vector search other than the estimate, or 0. */
+    size_t partial_count;   /* The workspace's `partial_hits`, with hybrid scores, if the last search was partial. */
     size_t min_dense_limit;
     float dense_spread;     /* The mean of its hits above the last. */
     uint32_t skipped_score; /* Rows with a lower lexical score may have been skipped. */
@@ -117,7 +124,7 @@ static inline bool has_searched_vectors(const Search *search) { return search->d
 typedef struct {
     size_t limit;
     float effort_share, cost;
-    bool is_estimate;
+    bool is_estimate, is_partial;
 } DensePlan;
 
 /* Plans the next vector search. Unless it `is_required`, the first one is partial. */
@@ -126,37 +133,45 @@ static DensePlan plan_dense_search(const Search *search, bool is_required) {
     float hit_cost = VECTORS_PER_DENSE_HIT * search->vector_cost + search->terms->present_count * LOOKUP_COST;
     if (!is_required && index->miss_share && !has_searched_vectors(search)) {
         float cost = ESTIMATE_COST_SHARE * index->segment_seconds + index->exact_seconds + ESTIMATE_LIMIT * hit_cost;
-        return (DensePlan){ESTIMATE_LIMIT, ESTIMATE_EFFORT, cost, true};
+        return (DensePlan){ESTIMATE_LIMIT, ESTIMATE_EFFORT, cost, true, true};
     }
     size_t last_limit = search->is_bound_estimate ? CALIBRATED_LIMIT : search->dense_limit;
+    if (is_required && search->partial_count && !search->is_bound_estimate) last_limit /= DENSE_LIMIT_GROWTH;
     /* An exact scan costs the same for any limit, so it returns as many hits as add little to that. */
     float limit = select_maximum(DENSE_LIMIT_GROWTH * last_limit, index->exact_seconds / hit_cost / DENSE_LIMIT_GROWTH);
     limit = select_minimum(select_maximum(limit, select_maximum(search->ranking->limit, search->min_dense_limit)), MAX_LIMIT);
     float exponent = select_minimum(EFFORT_EXPONENT_PER_MISS_SHARE * index->miss_share, MAX_EFFORT_EXPONENT);
     float full_effort_limit = 2 * select_maximum(search->ranking->limit, CALIBRATED_LIMIT);
     float effort_share = limit > full_effort_limit ? powf(full_effort_limit / limit, exponent) : 1;
+    bool is_partial = !is_required && effort_share < 1 && limit <= MAX_PARTIAL_LIMIT && has_searched_vectors(search) &&
+                      search->ranking->threshold - search->dense_bound > MIN_PARTIAL_SPREADS * search->dense_spread;
+    if (is_partial) effort_share *= PARTIAL_EFFORT;
     float cost = effort_share * index->segment_seconds * powf(limit / CALIBRATED_LIMIT, DENSE_LIMIT_EXPONENT);
-    return (DensePlan){limit, effort_share, cost + index->exact_seconds + limit * hit_cost, false};
+    return (DensePlan){limit, effort_share, cost + index->exact_seconds + limit * hit_cost, false, is_partial};
 }
 
 /* Like `score_dense_hits`, but also keeps the hits that do not enter the ranking. */
-static void score_estimate_hits(Search *search, const Ranking *dense) {
-    Ranking all = create_ranking(dense->query, search->estimate_hits, (uint64_t[ESTIMATE_LIMIT]){0}, ESTIMATE_LIMIT);
+static void score_partial_hits(Search *search, const Ranking *dense) {
+    HybridWorkspace *workspace = search->index->workspace;
+    uint64_t *filter = memset(workspace->partial_filter, 0, dense->limit * sizeof *filter);
+    Ranking all = create_ranking(dense->query, workspace->partial_hits, filter, dense->limit);
     score_dense_hits(search->terms, dense, &all);
     for (size_t i = 0; i < all.count; i++) offer_hit(search->ranking, all.hits[i]);
+    search->partial_count = all.count;
 }
 
-/* A partial vector search misses about as many rows above the bound as it finds. So it has lost as many hits as only
- * it has found, or as an exponential tail of inner products predicts for the lexical scores of its hits. */
-static float estimate_lost_hits(const Search *search) {
+/* Returns the hits that only the last, partial vector search has found, or else `tail_share` of those that an exponential
+ * tail of inner products, `tail_spreads` wide, predicts for the lexical scores of its hits. */
+static float estimate_dependent_hits(const Search *search, float tail_spreads, float tail_share) {
+    const Hit *hits = search->index->workspace->partial_hits;
     float required_score = search->ranking->threshold - search->dense_bound, found_count = 0, tail_count = 0;
-    for (const Hit *hit = search->estimate_hits; hit < search->estimate_hits + ESTIMATE_LIMIT; hit++) {
+    for (const Hit *hit = hits; hit < hits + search->partial_count; hit++) {
         float shortfall = required_score - (hit->score - hit->dense_score);
         if (shortfall <= 0) continue;
         found_count += hit->score >= search->ranking->threshold;
-        tail_count += expf(-shortfall / (TAIL_SPREADS * search->dense_spread + 1e-6f));
+        tail_count += expf(-shortfall / (tail_spreads * search->dense_spread + 1e-6f));
     }
-    return select_maximum(found_count, tail_count * ESTIMATE_RANK / ESTIMATE_LIMIT);
+    return select_maximum(found_count, tail_share * tail_count);
 }
 
 /* Lowers `dense_bound`, to -INFINITY if every live row has been scored. */
@@ -172,7 +187,8 @@ static void run_dense_search(Search *search, DensePlan plan) {
     dense.effort_share = plan.effort_share;
     search_vectors(search->index->vectors, &dense, 1);
     if (dense.invalid_shard) ranking->invalid_shard = dense.invalid_shard, ranking->invalid_row = dense.invalid_row;
-    if (plan.is_estimate) score_estimate_hits(search, &dense);
+    search->partial_count = 0;
+    if (plan.is_partial) score_partial_hits(search, &dense);
     else score_dense_hits(search->terms, &dense, ranking);
     search->dense_spread = 0;
     for (size_t i = 0; i < dense.count; i++) search->dense_spread += (hits[i].score - hits[0].score) / dense.count;
@@ -212,9 +228,14 @@ static bool requires_dense_search(const Search *search) {
     uint32_t min_score = find_required_score(search, search->dense_bound);
     /* A row without terms ranks after all hits of the vector search, so k of those exclude it too. */
     if (!min_score && !search->dense_limit) return true;
-    /* An estimate can have been lower than the bound that replaced it. */
-    if (!search->is_bound_estimate) return min_score < search->skipped_score && search->dense_limit < MAX_LIMIT;
-    return estimate_lost_hits(search) > search->index->miss_share * ranking->limit / 2;
+    /* The estimate misses about as many rows above the bound as it finds. */
+    if (search->is_bound_estimate)
+        return estimate_dependent_hits(search, TAIL_SPREADS, (float)ESTIMATE_RANK / ESTIMATE_LIMIT) >
+               search->index->miss_share * ranking->limit / 2;
+    if (search->partial_count && (!min_score || estimate_dependent_hits(search, 1, 1) > MAX_DEPENDENT_SHARE * ranking->limit))
+        return true;
+    /* A partial search's bound can have been lower than the one that replaced it. */
+    return min_score < search->skipped_score && search->dense_limit < MAX_LIMIT;
 }
 
 /* Reading of postings */
