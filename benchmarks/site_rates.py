@@ -34,6 +34,7 @@ from benchmarks.run import configure_process
 _SAMPLE_INTERVAL_S = 0.5
 _READING_THREAD_COUNT = 8
 _RESTART_TIMEOUT_S = 600
+_CORE_COUNTERS = "node_loop node_loop_runnable gateway_loop gateway_loop_runnable idle disk_wait stolen"
 
 CounterSamples = list[tuple[float, dict[str, float]]]
 
@@ -79,9 +80,7 @@ def format_resources(window: Window, samples: CounterSamples) -> str:
     )
     rates = {name: (value - first[name]) / (end_time - start_time) for name, value in last.items()}
     cores = {role: seconds / window.duration_s for role, seconds in window.resources.cpu_s.items()}
-    cores |= {
-        name: rates[f"{name}_s"] for name in ("node_loop", "gateway_loop", "idle", "disk_wait", "stolen")
-    }
+    cores |= {name: rates[f"{name}_s"] for name in _CORE_COUNTERS.split()}
     scans, hedges = (
         window.counters.get(f"tenbridge_{name}_total", 0) for name in ("shard_scans", "hedged_shard_scans")
     )

@@ -102,6 +102,36 @@ Recently loaded template letters have that form.
 
 These are single concurrent runs on a busy machine, and the last row shows their noise. The alternated row "Score every candidate" above is more exact: 0% to 9% for the mix, and 33% for long text queries.
 
+## Spending the recall
+
+The mix has a recall of 0.999, and 0.95 is required. Each variant alternated with the unchanged kernel on an Emerald Rapids virtual machine, with 600 queries of the mix.
+Cells are the change in CPU time, and the recall relative to that kernel.
+
+| Variant | Synthetic 10M | Notes 3M | Text 3M |
+|---|---|---|---|
+| Bound an unread term by a saturation of 0.7 | -3%, 0.990 | -2%, 1.000 | -2%, 1.000 |
+| Of 0.6 | -9%, 0.938 | -5%, 0.998 | -7%, 0.995 |
+| Choose the essential lists for a 1.5 times higher score | +1%, 0.952 | -8%, 0.967 | -3%, 1.000 |
+| Start with a dense bound of 0.8 | -14%, 0.966 | -19%, 0.855 | -14%, 1.000 |
+
+**So the mix cannot buy time with recall.** Hits have their terms at high impacts, so lower bounds lose them first, and a list that is no longer essential is read anyway to refine the others.
+
+The gap pays only for a rare or absent term beside a word in 17% to 34% of the rows, which repeats the vector search at limits of 40, 160 and 640. For 100 such queries at 4M synthetic documents,
+as mean / slowest ms and relative recall:
+
+| Variant | Weight 8 | Weight 1 |
+|---|---|---|
+| Unchanged | 5.7 / 16 | 7.1 / 14 |
+| Lower the bound by two spreads after a search | 4.4 / 10, 0.990 | |
+| Defer deeper searches to the end, and choose the cheapest limit | 7% slower | 39% slower |
+| A tenth of the effort for every optional deep search | 3.6 / 8, 0.995 | 0.81, on 30 queries |
+| That, completed if the tail predicts 0.3 k hits above the bound | 4.3 / 20, 0.995 | 8.1 / 19, 0.993 |
+| That with 0.5 k, and only while the k-th score is 20 spreads above the bound | 3.9 / 10, 0.995 | |
+
+We kept the last, and also count the hits that only the partial search found. On other queries, against exact search, it is 1.34 to 1.41 times cheaper for that kind, at a recall of 0.988 instead of 0.997. At weight 1,
+queries of frequent words are 1.4 times cheaper, at 0.973 instead of 0.997. **The slowest of that kind still takes 15 ms,** because its search is repeated in full. A first guard counted only the
+hits that the partial search had found, and reached 0.84: an off-topic query finds too few of them for a count.
+
 ## Distance to the roofline
 
 One core read a cache line in 2.7 ns in long runs, 6.8 ns in runs of 4 KiB, and 13 ns in runs of 256 bytes. A candidate needs five lines.
