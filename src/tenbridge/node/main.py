@@ -195,6 +195,8 @@ async def _run_services(
     finally:
         network.close()
         await tasks.close()
+    if not has_failed:
+        shards.flush_databases()
     level_file.check_learned_level()
     if has_failed and not (repair.is_repair_needed() or shards.is_restart_needed):
         raise SystemExit(1)

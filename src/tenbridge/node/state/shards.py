@@ -313,6 +313,14 @@ class LocalShards:
         # The pings follow the notices on the same connections.
         await self._site.list_unreachable_nodes(recipients)
 
+    def flush_databases(self) -> None:
+        """Blocks. Call it once replication has ended, so that the next start replays no log entry."""
+        for shard, replica in self.replicas.items():
+            try:
+                replica.state.flush()
+            except (TenbridgeError, OSError) as error:
+                logger.warning("could not flush shard=%d, whose log will be replayed: %s", shard, error)
+
     def get_replica(self, shard: int) -> ShardReplica:
         if shard not in self.replicas:
             raise UnavailableError(f"this node does not host shard={shard}")
