@@ -39,3 +39,6 @@ The first search under a new filter that passes everything took 16.9 ms. [operat
 |---|---|---|---|---|
 | `--unprivileged --seed 1 --duration 90 --shards 2 --nodes-per-site 4` | 43,514 | 8,910 | 1,012 | 0 |
 | `--slow-disks --seed 2 --duration 200 --shards 3 --nodes-per-site 5` | 92,261 | 25,645 | 2,233 | 0 |
+
+A run of 150 s with the second row's options also passed with two defects put in on purpose: no barrier for overwrites, and no wait for the shards' copies. Their windows are milliseconds
+unless a fault falls on them. So `tests/sharing` forces both.

@@ -3,7 +3,9 @@
 import msgspec
 import pytest
 
-from tenbridge.errors import InvalidRequestError, NotFoundError
+from tenbridge.errors import InvalidRequestError, NotFoundError, UnavailableError
+from tenbridge.protocol.documents import compute_shard
+from tests.process.support import list_replica_nodes
 from tests.support import LocalCluster, wait_until
 from tests.support.commands import run_command, run_json_command
 
@@ -160,6 +162,34 @@ def test_private_default_applies_only_to_new_documents_without_a_flag(cluster, a
     )
     assert find_ids(cluster, MEMBER) == {"earlier", "earlier#chunk=2", "flagged"}
     assert loader.get_document("new#chunk=2").private
+
+
+def test_private_default_holds_while_shard_0_is_down(cluster, admin, loader):
+    document_id = next(each for each in map(str, range(100)) if compute_shard(each, 2) == 1)
+    (control_node,), (other_node,) = (list_replica_nodes(admin, shard) for shard in (0, 1))
+    admin.change_policy(default_private=True)
+    cluster.kill(control_node)
+    cluster.restart(other_node)
+    try:
+        put_note(loader, document_id, HIGH)
+        assert loader.get_document(document_id).private
+    finally:
+        cluster.restart(control_node)
+        cluster.wait_until_healthy(OWNER)
+
+
+def test_change_is_not_acknowledged_while_a_shard_lacks_it(cluster, admin):
+    (node,) = list_replica_nodes(admin, 1)
+    cluster.kill(node)
+    try:
+        assert admin.change_policy(require_purpose=True).require_purpose
+        with pytest.raises(UnavailableError):
+            cluster.create_client(
+                OWNER, "admin", write_retry_timeout_s=0, read_retry_timeout_s=0
+            ).change_policy(default_private=True)
+    finally:
+        cluster.restart(node)
+        cluster.wait_until_healthy(OWNER)
 
 
 def test_audit_log_has_the_ids_that_a_member_received(cluster, admin, loader):
