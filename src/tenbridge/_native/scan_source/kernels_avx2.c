@@ -36,35 +36,54 @@ TARGET static void score_vectors(const float *query, const Float16 *const *vecto
 
 TARGET static inline __m256i load_bytes(const void *bytes) { return _mm256_loadu_si256(bytes); }
 
-/* The scores of eight centroids: one half of a group. */
-TARGET static inline __m128i score_half_group(const uint8_t *half, const QuantizedQuery *query,
-                                              size_t padded_dimension) {
-    __m256i sums = _mm256_set1_epi32(query->bias), nibble = _mm256_set1_epi8(15);
+/* The scores of eight centroids: one half of a group. Inlined with a constant `query_count` of at most 4, so that the
+ * queries share the unpacked components and all sums stay in registers. */
+TARGET __attribute__((always_inline)) static inline void score_half_group(
+    const uint8_t *half, const QuantizedQuery *queries, size_t query_count, size_t padded_dimension, int16_t *scores,
+    size_t score_stride) {
+    __m256i sums[4], pairs[4], nibble = _mm256_set1_epi8(15);
+#pragma GCC unroll 4
+    for (size_t q = 0; q < query_count; q++) sums[q] = _mm256_set1_epi32(queries[q].bias);
     for (size_t base = 0; base < padded_dimension; base += 32) {
-        __m256i pairs = _mm256_setzero_si256(); /* 16 products fit in 16 bits. */
-        for (size_t d = base; d < base + 32; d += 8, half += 4 * LANE_COUNT) {
-            __m256i values = load_bytes(half);
-            __m256i low = _mm256_broadcastd_epi32(_mm_loadu_si32(query->components + d)),
-                    high = _mm256_broadcastd_epi32(_mm_loadu_si32(query->components + d + 4));
-            pairs = _mm256_add_epi16(pairs, _mm256_maddubs_epi16(values & nibble, low));
-            pairs =
-                _mm256_add_epi16(pairs, _mm256_maddubs_epi16(_mm256_srli_epi16(values, 4) & nibble, high));
+#pragma GCC unroll 4
+        for (size_t d = 0; d < 32; d += 8, half += 4 * LANE_COUNT) {
+            __m256i values = load_bytes(half), low = values & nibble, high = _mm256_srli_epi16(values, 4) & nibble;
+#pragma GCC unroll 4
+            for (size_t q = 0; q < query_count; q++) {
+                const int8_t *components = queries[q].components + base + d;
+                __m256i products = _mm256_add_epi16(
+                    _mm256_maddubs_epi16(low, _mm256_broadcastd_epi32(_mm_loadu_si32(components))),
+                    _mm256_maddubs_epi16(high, _mm256_broadcastd_epi32(_mm_loadu_si32(components + 4))));
+                pairs[q] = d ? _mm256_add_epi16(pairs[q], products) : products; /* 16 products fit in 16 bits. */
+                /* Without this, GCC 12 postpones all additions and spills the products. */
+                __asm__("" : "+x"(pairs[q]));
+            }
         }
-        sums = _mm256_add_epi32(sums, _mm256_madd_epi16(pairs, _mm256_set1_epi16(1)));
+#pragma GCC unroll 4
+        for (size_t q = 0; q < query_count; q++)
+            sums[q] = _mm256_add_epi32(sums[q], _mm256_madd_epi16(pairs[q], _mm256_set1_epi16(1)));
     }
-    sums =
-        _mm256_cvttps_epi32(_mm256_cvtepi32_ps(sums) * _mm256_castsi256_ps(load_bytes(half)) * query->step);
-    return _mm_packs_epi32(_mm256_castsi256_si128(sums), _mm256_extracti128_si256(sums, 1));
+#pragma GCC unroll 4
+    for (size_t q = 0; q < query_count; q++) {
+        __m256i cosines =
+            _mm256_cvttps_epi32(_mm256_cvtepi32_ps(sums[q]) * _mm256_castsi256_ps(load_bytes(half)) * queries[q].step);
+        _mm_storeu_si128((__m128i *)(scores + q * score_stride),
+                         _mm_packs_epi32(_mm256_castsi256_si128(cosines), _mm256_extracti128_si256(cosines, 1)));
+    }
 }
 
 TARGET static void score_centroids(const uint8_t *groups, size_t group_count, const QuantizedQuery *queries,
                                    size_t query_count, size_t padded_dimension, int16_t *scores,
                                    size_t score_stride) {
-    for (size_t group = 0; group < group_count; group++, groups += compute_group_size(padded_dimension))
-        for (size_t q = 0; q < query_count; q++)
-            for (size_t half = 0; half < 2; half++)
-                _mm_storeu_si128((__m128i *)(scores + q * score_stride + group * LANE_COUNT) + half,
-                                 score_half_group(groups + 32 * half, &queries[q], padded_dimension));
+    for (size_t half = 0; half < 2 * group_count; half++) {
+        const uint8_t *start = groups + half / 2 * compute_group_size(padded_dimension) + half % 2 * 32;
+        int16_t *output = scores + half * LANE_COUNT / 2;
+        size_t q = 0;
+        for (; q + 4 <= query_count; q += 4)
+            score_half_group(start, queries + q, 4, padded_dimension, output + q * score_stride, score_stride);
+        for (; q < query_count; q++)
+            score_half_group(start, queries + q, 1, padded_dimension, output + q * score_stride, score_stride);
+    }
 }
 
 TARGET static size_t select_lists(const int16_t *scores, size_t list_count, int16_t low, int16_t high,
