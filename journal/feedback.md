@@ -30,6 +30,7 @@ I expected hard negatives to matter more. Nearly all of the gain comes from the 
 
 I chose the last but one, with two negatives per query instead of four, which bounds a transformer's batch. It is at or near the best hybrid score, which is the default ranking, and
 an analyst who marks only wrong hits still has an effect. Negatives against the whole batch give better dense scores on the other two sets.
+`benchmarks/alternatives/negative_feedback.py` keeps the main variants. With the final code on Banking77: 0.849 / 0.706 ignored, 0.855 / 0.711 against the batch, 0.857 / 0.716 as chosen.
 The head and the transformer use the same batches. Their gains were not measured.
 
 ## On a cluster

@@ -52,19 +52,31 @@ Looking up the new rows' keys in the watches instead would win at 20 rows. I est
 The poll interval grows with the members, so a site gets four polls a second. Forty members with 10,000 such watches each would take about 0.6 cores and, on each
 node that scans, about 2 GB, which is the limit of its cache. That is extrapolated.
 
+With twelve idle sites of one node, a node took 0.48% of a core without watches, and 1.25% once every site watched all. A gateway took 0.16% and 0.38%.
+
+The worst gap between the interfaces was `tenbridge watch events`: 1.1 to 1.3 s for 1,000 events, of which half was the table's layout. Plain lines take 0.48 s, which is the command's start-up.
+
 After a crash of the watched node with 1M documents, an event took 9 s, and the node used 21 CPU seconds, which include its restart.
 
 ## Faults
 
-`python -m tests.faults run DIR --watches`: see the table below. The checker requires an event only if the document certainly did not match during the creation, and still matches at the end.
+In `python -m tests.faults run DIR --watches`, the checker requires an event only if the document certainly did not match during the creation, and still matches at the end.
 It also checks that a status of `current` is true.
 
-FAULT_RUNS
+| Options | Faults | Watches | Events (required) | Median and longest delay | Violations |
+|---|---:|---:|---:|---|---|
+| `--seed 1 --duration 150 --sites 3` | 26 | 172 | 15,873 (11,440) | 0.9 s, 14 s | None |
+| `--seed 2 --duration 240 --sites 3 --spares 2 --slow-disks --gateway-processes 2`: 96 resizes, 31 active versions | 33 | 243 | 33,920 (22,728) | 0.9 s, 43 s beside faults of 40 s | None |
+| `--seed 3 --duration 240 --sites 4 --shards 4 --demotions` | 35 | 343 | 70,857 (47,294) | 0.9 s, 13 s | None |
+
+These ran with a status bound of 10 s. I then raised it to 12 s, because a poll may read under a lease, which no run had shown.
+The second run's logs held an unrelated crash: a gateway took the routes for its hits' documents from its configured entry, and could not start once a resize had removed a listed node.
 
 Found while building, none by a fault run:
 
 - An idle poller waited at shard 0's former leader, so a site's first watch could wait 20 s. Every replica now wakes it.
 - A late duplicate of a lane's update dropped its matches with its outdated position. Only the position is dropped now.
+- A poll of several pages counted as a check of the time of its last page, so a backlog could show as `current`.
 - The SDK's restore sends only the state keys that it knows, so the first test of a restore lost every watch.
 
 ## Left
