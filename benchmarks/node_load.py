@@ -96,7 +96,8 @@ def create_requests(directory: Path, dataset: Dataset, is_long: bool) -> list[Si
         texts = [query.text for query in queries]
         identifiers = [find_identifiers(text) for text in texts]
         hashes = tuple(each.hashes for each in identifiers)
-        possible_hashes = tuple(each.possible_hashes for each in identifiers)
+        # Earlier builds have no other readings.
+        possible_hashes = tuple(getattr(each, "possible_hashes", ()) for each in identifiers)
         batch = QueryBatch(
             model.version,
             model.sha256,
@@ -106,7 +107,7 @@ def create_requests(directory: Path, dataset: Dataset, is_long: bool) -> list[Si
             hashes if any(hashes) else (),
             tuple(encoder.lexical.parse_query(text).content for text in texts),
             b"%d" % (index % LONG_USER_COUNT) if is_long else b"",
-            possible_hashes if any(possible_hashes) else (),
+            *([possible_hashes] if any(possible_hashes) else []),
         )
         origins = _encode([QueryOrigin(os.urandom(16), os.urandom(16), None) for _ in texts])
         requests.append(SiteRequest(batch, None, origins))
