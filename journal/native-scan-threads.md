@@ -1,0 +1,98 @@
+# What an exchange costs a node, and the native scan threads
+
+This continues [node-search-path.md](node-search-path.md). [search.md](../docs/search.md#scans) describes the result.
+
+## Problem
+
+At 400M documents, a set of three replicas needed about 2 ms of CPU per query, nearly whatever it held. The target allows 1.2.
+
+## Where the time went
+
+`python -m benchmarks.node_load --documents 500000 --stub-megabytes 0 --puts 10`: real scans of the driver's mix, two queries per exchange, 1% shard stalls, three nodes of two cores,
+CPython 3.13, on a busy Sapphire Rapids virtual machine. Wrappers read the thread's CPU clock around about 45 functions, which adds about 2 µs per call.
+
+| Commit eb1f7d0e at 2,100 exchanges/s | µs per exchange |
+|---|---|
+| Native scans | 870 |
+| Receiving 1.7 messages: TLS, frames, dispatch | 95 |
+| Wake-ups, the loop and its system calls | 84 |
+| Sending 1.55 writes | 40 |
+| Admission, plan, estimates and reply | 140 |
+| The 35% of the scans that ran in Python threads: job, fan-out, timers and both hand-offs; identifiers | 125 |
+| 0.25 audit blocks | 61 |
+| 10 puts/s, heartbeats, leases and new plans | 17 |
+
+That is 176 Python calls, and no function has more than 3%. Idle work and replication do not matter at this rate. Only the threads' share grows with the site: at 10M documents every scan needs one.
+
+**We expected the scans to evict the interpreter's caches.** They do not matter: with a stub that reads 1 kB, an exchange cost 707 and 450 µs at 700 and 2,100/s, and with one that reads 1 MB, 740 and 436.
+An idle vCPU loses its caches anyway. So the cost is per wake-up and per Python call.
+
+## Each change by itself
+
+Single runs on the busy machine, where equal runs differ by about 10%.
+
+| Change | Before | After |
+|---|---|---|
+| Native threads, and no fan-out for a prompt scan: µs per exchange without the scan at 700/s; at 2,100/s | 894, 934; 540, 583 | 733; 455 |
+| The same with every scan in a thread | 1,079; 665 | 821; 502 |
+| Its context switches at 2,100/s; p99, ms | 7.4; 26 | 5.2; 15 |
+| About ten fewer Python calls: one classification per batch, inlined transport steps | 503 | 513: **below the noise** |
+| The replies and backup cancellations of one audit block share writes: writes per exchange | 1.64 | 1.29 |
+| A busy node postpones a backup while its partner answers others: p99 at 85% of one core per node, ms | 98, 162 | 82, 74 |
+| Reports of progress: replicas that ran a query of 40 ms at one of three sites | Mostly 3 | Mostly 1. In a pair of runs on an overloaded machine, the median was 2 and 1. |
+| A probe turn of 4 ms: a cheap scan's wait behind 20 long ones of its user, simulated | 4 s | Under 0.4 s |
+
+Not measured by themselves: a shortcut in the merge of plain hits, one timer fewer, and a reference cycle that every scan of a multi-set site's entry node left behind.
+
+**Native threads.** A Python thread takes the GIL at least twice per scan, and a host that withholds its vCPU then stops the event loop too. The pool parses the arguments in the loop, runs each hybrid query as one step, and wakes the
+loop through an eventfd. So a large batch spreads over idle threads without being sliced, and a cheap batch overtakes it between two queries. Self-clocked fair queueing by site needs one number per site.
+Scans with identifiers or documents stay in Python threads: their key lookups may wait for the disk, and they are 4% of the exchanges.
+The loop keeps the scans below 1 ms, since sending all to the pool cost 50 to 90 µs more.
+
+**Reports of progress.** On three sites of up to 9M documents per node, 1% of the queries took 50 ms at the largest. The node did not hedge them, but the gateway did, twice, because the other sites had answered.
+The node already reads the scan's CPU clock to decide on its own hedges, so it now sends an empty frame at each such check. A node that pauses in mid-scan is hedged 12 to 32 ms after its last report.
+The limit of 50 ms had also applied to a whole batch, which then restarted in one thread. It now applies to each query.
+
+**The probe turn** has a price. In `python -m benchmarks.scan_overload` at five times the capacity, one user with half 2 ms and half 198 ms scans gets 29% of them answered instead of 20%,
+but only 0.74 of the thread's time is goodput instead of 0.93. The other eleven cases changed by -0.02 to +0.05. Letting the overtaking scans lower the user's estimate gave 0.67.
+
+## What did not pay
+
+| Idea | Result |
+|---|---|
+| Read the sockets only every 2.5 or 5 ms | About 15% and 25% less CPU at 2,100/s, but p50 rose from 4 to 12 and 19 ms |
+| A shorter scheduler slice for the loop, or a longer one or `nice` for the pool | p99 28 to 519 ms against 30 to 223 in eight windows each: the machine was too busy to tell |
+| Ask each site for k=3 instead of 10, or 25 instead of 100 | 28% and 0% less scan time, before the second requests that exact results need |
+| One probe for all identifiers of a batch | Estimated at 4 µs per exchange; not built |
+| [Gather the sparse lists of a window](../benchmarks/alternatives/hybrid_kernel/gathered-windows.patch), to save mispredicted loop ends: a query has 1,470 pairs of list and window, of 14 postings each | 0.96 to 1.01 times as fast, at 4M documents with AVX2 |
+| For an identifier with a frequent word, jump to a deep vector search, or plan with its measured postings | 0.96 to 1.14 times as fast. Three searches of 290,000 postings are two thirds of such a query, but a deeper one reranks as much as it saves. |
+
+## Sites of several replica sets
+
+A search touches one node per set: 2.02 scans per exchange on six nodes. There, at 1,500/s, the fan-out's own functions took about 210 µs per exchange and its two further messages about 150, while one set's scan took 640.
+A flat fan-out as at the gateway might save 60 more. It was not built.
+
+## Overload
+
+With real scans and one core per node, the site answered 2,024 of 2,000 and of 3,000 exchanges/s, and 1,804 of 9,000: **89% at 4.5 times its capacity,** in one run. A profiled run at a load average of 80 gave 76%.
+
+## The `machine` profile: missed
+
+Forty sites and 2M documents after two rounds, on an idle 32-vCPU AMD EPYC machine, without a migration: commit 60d66fc0, one run of 8 s each.
+
+| Variant | Queries/s | p50 / p99, ms | Misses | Nodes' CPU ms per offered query | Extra scans |
+|---|---|---|---|---|---|
+| Default | 500 | 46 / 363 | 0 | 42 | 10% |
+| Default | 750 | 455 / - | 6% | 29 | 19% |
+| Default | 1,000 | 956 / - | 27% | 22 | 19% |
+| `prefer_first_node` | 750 | 394 / - | 8% | 30 | 24% |
+| `prefer_first_node` | 1,000 | 1,109 / - | 21% | 23 | 16% |
+| `wait_whole_interval set_batch_interval=0.025` | 1,000 | 779 / - | 25% | 23 | 24% |
+| Both | 1,000 | 832 / - | 25% | 24 | 24% |
+
+Goodput stays at 700 to 790 queries/s instead of collapsing, and the excess is mostly refused. Eight points of the extra scans replace stalled ones, which never run.
+We had expected one node per site to save a third, as in release 0.1.0. Neither that nor larger batches help, so the remaining 0.75 ms per answered query and site is a cost per query. We take it for the hybrid scan, but did not profile it there.
+
+## A put's time on the loop: missed
+
+It is unchanged, at 0.8 of c6df0b5 instead of a third. [put-cost.md](put-cost.md) shows that only replication outside the loop can meet that. At an average site, puts are 1% of the nodes' CPU time.
