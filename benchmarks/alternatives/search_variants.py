@@ -4,7 +4,9 @@ Name them in `TENBRIDGE_VARIANTS`, in the environment of servers that have bench
 repository on their PYTHONPATH: for example, "duplicate_requests set_batch_interval=0.02".
 """
 
+import ctypes
 import math
+import struct
 
 from tenbridge.audit import log
 from tenbridge.fanout import routing
@@ -84,6 +86,14 @@ def prefer_first_node() -> None:
         del route._orders[1:]
 
     routing.Route.__init__ = create_fixed_route
+
+
+def set_loop_time_slice(slice_s: float) -> None:
+    """From Linux 6.12 on, the event loop then preempts threads with the default slice. For x86-64 only."""
+    sched_setattr, reset_on_fork = 314, 1
+    attributes = struct.pack("IIQiIQQQ", 48, 0, reset_on_fork, 0, 0, int(1e9 * slice_s), 0, 0)
+    if ctypes.CDLL(None).syscall(sched_setattr, 0, attributes, 0):
+        raise OSError(f"sched_setattr refused slice_s={slice_s}")
 
 
 def set_loop_scan_limit(max_scan_s: float = -1.0) -> None:
