@@ -228,7 +228,7 @@ class RestorePrivateFlagCommand(BaseCommand, tag=43):
     """Only in old logs. Replaces `rows` by their private copies in `put`, unless any is dead."""
 
     rows: list[int]
-    put: PutKeepingFlagsCommand
+    put: PutCommand | PutKeepingFlagsCommand
 
 
 class EraseReferencesCommand(BaseCommand, tag=44):
