@@ -49,3 +49,12 @@ All of the slowest 14 had a rare or absent term and one frequent word, which thi
 Under load, such a query holds its batch, and hedges start it on the other replicas too. The gateway's batch interval followed the sites' queues, which larger batches lengthen, and then stayed at 100 ms on the idle cluster.
 
 None of this needed separate machines, except the slower processors: another seed on one machine would have shown it.
+
+## The second question: 40 sites with cheap scans
+
+The slow queries can be fixed on one machine. The fan-out cannot be tested there: 40 sites overload it at a third of the target. So it is unknown whether the data path allows a p99 of 100 ms at 3,000 queries/s
+even with cheap scans, when a search waits for the slowest of 40 sites, and each site gets the batches of 80 gateways.
+
+That needs all 40 sites on their own machines, but not their documents. 40M documents, a tenth of the target, load in minutes and need only 40 sets of three machines. A 400M run would cost over 400 core-hours, and 287 are left.
+
+**Prediction.** 1,000 queries/s have a p99 of 110 ms, and 3,000 one of 200 ms with under 1% misses. A set costs 1.5 ms per query. The last sites are the largest ones, and those on busy hosts.
