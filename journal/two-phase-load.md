@@ -65,3 +65,17 @@ Commit db4314d against c6df0b5, alternately, with 3 nodes and 4 shards on 32 cor
 | 400 MB, 229,393 chunks | 62, 55, 68 | 36, 46, 45 | 58 to 71, now 25 to 32 | 198, now 149 |
 
 Both versions are limited by the loader's one core. A 10 GB input was only validated, not written, so its rate against c6df0b5 is not measured.
+
+## Memory at larger inputs
+
+The disk did not hold a site of 10 GB, so that size was divided into two measurements, on a machine with a load average of 32 to 82.
+
+| Input | Into | c6df0b5, s | Two phases, s | Peak memory, MiB |
+|---|---|---|---|---|
+| Short rows, 100 MB | One node, with `benchmarks.load_rate` | | 22 | 127 |
+| 300 MB | The same | | 46 | 144 |
+| 900 MB | The same, alternately | 295, 275, 261 | 166, 126, 156 | 146 to 148; c6df0b5 had 117 |
+| Long rows, 400 MB, from a pipe | A server that acknowledges and discards | | 39 | 134 |
+| 10 GB: 965,279 rows, 5.7M chunks | The same, with `$TMPDIR` in memory | | 745 | 169 |
+
+The last input repeats about 500 texts, and c6df0b5 did not run on it. Memory rose by 35 MiB for 25 times the input, about the size of SQLite's cache.
