@@ -56,6 +56,18 @@ The limit of 50 ms had also applied to a whole batch, which then restarted in on
 **The probe turn** has a price. In `python -m benchmarks.scan_overload` at five times the capacity, one user with half 2 ms and half 198 ms scans gets 29% of them answered instead of 20%,
 but only 0.74 of the thread's time is goodput instead of 0.93. The other eleven cases changed by -0.02 to +0.05. Letting the overtaking scans lower the user's estimate gave 0.67.
 
+## Result
+
+`--seed 11 --rates 1500 --duration 3`, CPython 3.11, three alternated runs on the busy machine. Four in seven requests now have a backup, as gateways send them; the earlier figures had two in seven.
+
+| µs per exchange, without the scans | c6df0b5 | eb1f7d0e | Now |
+|---|---|---|---|
+| Stub, all scans in the loop | 894, 951, 900 | 551, 578, 553 | 573, 572, 562 |
+| Real scans of 190,000 documents, most in the loop | | 592, 621, 645 | 591, 550, 591 |
+
+**The required half of c6df0b5 is missed, at 0.62,** and a small site gains almost nothing. The audit record now lists the hits, which presumably took what the smaller changes saved.
+Of the 570 µs, about 220 are for receiving 2.06 messages, half of which are backups and their cancellations, and about 110 for audit blocks. The gain is at the sites whose scans need threads.
+
 ## What did not pay
 
 | Idea | Result |
