@@ -671,6 +671,39 @@ All three sites closed, also the one whose gateways restarted. Every later searc
 The kills met the stages `waiting`, `documents`, `vectors`, `segments` and `ready`, and the removal of former replicas, but never `terms` or `models`.
 The data was on tmpfs, so nothing tested an fsync. The share of searches that succeed in a resize without faults was not measured.
 
+## The failed seeds again
+
+Options and checkers were unchanged. Each commit ran each seed once, on a machine with a load average of 15 to 65. The four cores were shared with that other work.
+
+| Seed | Commit | Cores | Waiting searches late | Filtered searches failed | Result |
+|---|---|---|---|---|---|
+| 34 | eb1f7d0e | 4 | 6 of 150 | 15 of 578 | Passed |
+| 803 | 13eb56e7 | 4 | 2 of 60 | 2 of 744 | **Failed `deadlines`:** 2 searches had no response |
+| 802 | 13eb56e7 | 4 | 7 of 48 | 0 of 750 | **Failed `deadlines`:** 7 had no response |
+| 803 | d203ce6d | 4 | 0 of 59 | 0 of 629 | Passed |
+| 802 | d203ce6d | 4 | 14 of 69 | 1 of 721 | **Failed `deadlines`:** one batch |
+| 36 | 801a032e | 32 | | | Passed, also `policy` |
+| 807 | 801a032e | 32 | 0 of 38 | 0 of 471 | Passed |
+
+- **No response.** All nine were single searches of a burst, on new connections. Their neighbours had a `took_ms` of 60 to 500 but took the client 2 to 3 s, so the time passed before the request was read.
+  Each step of a handshake waited for a turn of the gateway, which was running the burst, and for one of the client, which stalled for up to 0.67 s. Handshakes have left the event loop since 93e60ce2, and neither later run had such a search.
+- **A late batch.** Its 14 searches had `timeout_ms=300`, waited for a site, and were answered after about 311 ms. **This is not fixed.** Two remedies were tried with bursts of 768 searches, one paused site, and 13 servers and
+  three busy loops on two cores. The variants took turns, six bursts each:
+
+| The gateway gives up on an unneeded site | Late partial answers |
+|---|---|
+| Four turns of 20 ms early, but after three quarters of the time (kept) | 44 of 2,888 |
+| Four measured turns early | 98 of 2,665 |
+| Four turns of 20 ms early, but after half of the time | 114 of 2,778 |
+| Both | 17 of 2,588 |
+
+A late batch makes dozens of late answers at once, so these differences are noise, and neither change was kept. A process that the kernel leaves waiting for 60 ms misses any fixed margin, and
+the check's sample of about 60 searches fails on one such batch.
+
+**The 38 s of seed 803** did not recur. A script then killed a site of 2,000 documents, activated a version without it, and restarted it beside eight busy loops on the four cores.
+It served 12.8, 15.6 and 11.6 s after its nodes listened, against about 2 s without the loops. Its worker had left the idle class at once, and spent most of that time starting. Giving that worker the node's niceness too
+gave 14.9, 10.1 and 16.5 s in alternation, so that was not kept.
+
 ## Not covered
 
 Drifting or frozen clocks on real processes (only steps were injected), network traffic for P9, and corpora beyond

@@ -78,3 +78,5 @@ continue, at ten per second. They have no site filter, so they do not count for 
 | `test_retry_with_a_new_key_finds_the_chunks_that_a_failed_write_left` | Uses a row of shard 0, and stops shard 1 instead of the reverse | **Weaker, by decision:** an update in a restored shard now needs shard 0 ([recovery-trial.md](recovery-trial.md)). The assertions are unchanged. |
 | The `upgrades` checker | The recovery stage's poll may get `version_not_ready` | The former check was wrong: that poll asks for a version that is still being built. No other search is exempt, and the stage still fails unless the poll succeeds. |
 | The `--sharing` scenario | Its workload lasts 40 s, and ends with an unfiltered search | As strict: it limits no share of failures. In CI's run of 15 s, hits are required only after the faults, and no minimum of answered searches applies. |
+| `progress` | A `page` may get 409 | Documented, and new with `--cursors`. That checker excuses a 409 if any later cutover occurs in the run, so it would miss a cursor that expires early. It requires no minimum of walks under faults. |
+| The `--watches` scenario | New | It reports missing, repeated, unfounded and misdirected events, and a delay that the status hides. It limits the delay itself only after the recovery. |
