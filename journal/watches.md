@@ -68,8 +68,9 @@ It also checks that a status of `current` is true.
 | `--seed 1 --duration 150 --sites 3` | 26 | 172 | 15,873 (11,440) | 0.9 s, 14 s | None |
 | `--seed 2 --duration 240 --sites 3 --spares 2 --slow-disks --gateway-processes 2`: 96 resizes, 31 active versions | 33 | 243 | 33,920 (22,728) | 0.9 s, 43 s beside faults of 40 s | None |
 | `--seed 3 --duration 240 --sites 4 --shards 4 --demotions` | 35 | 343 | 70,857 (47,294) | 0.9 s, 13 s | None |
+| `--seed 4 --duration 300 --sites 3 --spares 2 --gateway-processes 2 --demotions`, on the final code | 38 | 357 | 71,103 (48,882) | 0.9 s, 11 s | None |
 
-These ran with a status bound of 10 s. I then raised it to 12 s, because a poll may read under a lease, which no run had shown.
+The first three ran with a status bound of 10 s. I then raised it to 12 s, because a poll may read under a lease, which no run had shown.
 The second run's logs held an unrelated crash: a gateway took the routes for its hits' documents from its configured entry, and could not start once a resize had removed a listed node.
 
 Found while building, none by a fault run:

@@ -151,6 +151,20 @@ def test_rounds_train_only_the_head_and_decay_to_the_initial_one(model, frozen, 
     np.testing.assert_allclose(trained.compute_step(trained.train([], 0), 3), 0.05 * distance, atol=1e-6)
 
 
+def test_training_lowers_negative_pairs_with_and_without_a_positive(frozen, load_content):
+    pairs, negative_pairs = [("abc", "mno")] * 320, [("abc", "abd")] + [("ghi", "ghj")] * 10
+
+    def score_negatives(update):
+        model = load_content(frozen.serialize(frozen.get_parameters() + update))
+        scores = model.encode_queries(["abc", "ghi"]) @ model.encode_documents(["abd", "ghj", "mno"]).T
+        # A query with a positive is trained on the margin.
+        return np.array([scores[0, 0] - scores[0, 2], scores[1, 1]])
+
+    assert all(
+        score_negatives(frozen.train(pairs, 0, negative_pairs)) < score_negatives(frozen.train(pairs, 0))
+    )
+
+
 def test_training_reads_a_bounded_amount_of_the_given_text(frozen, monkeypatch):
     read_texts, group_windows = [], WindowTokenizer.group_windows
 

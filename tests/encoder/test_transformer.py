@@ -140,6 +140,21 @@ def test_degenerate_text_and_weights_give_unit_vectors(content, load_content):
     assert encoder.encode_documents([]).shape == (0, 32)
 
 
+def test_training_lowers_negative_pairs_with_and_without_a_positive(content, load_content):
+    encoder = load_content(content)
+    pairs, negative_pairs = [("abc", "mno")] * 320, [("abc", "abd")] + [("ghi", "ghj")] * 10
+
+    def score_negatives(update):
+        model = load_content(encoder.serialize(encoder.get_parameters() + update))
+        scores = model.encode_queries(["abc", "ghi"]) @ model.encode_documents(["abd", "ghj", "mno"]).T
+        # A query with a positive is trained on the margin.
+        return np.array([scores[0, 0] - scores[0, 2], scores[1, 1]])
+
+    assert all(
+        score_negatives(encoder.train(pairs, 0, negative_pairs)) < score_negatives(encoder.train(pairs, 0))
+    )
+
+
 def test_training_raises_the_margin_of_positives(content, load_content):
     queries, documents = ["abc", "def", "ghi", "jkl"], ["mno", "pqr", "stu", "vwx"]
 
