@@ -13,8 +13,10 @@ from tenbridge.fanout import routing
 from tenbridge.gateway.search import batching, document_fetch, engine, sites, turns
 from tenbridge.gateway.search.scatter import Scatter
 from tenbridge.gateway.search.sites import SiteRoutes
+from tenbridge.node.builds import term_indexing
 from tenbridge.node.search import costs
 from tenbridge.node.search.router import SiteSearch
+from tenbridge.node.state import backlog
 from tenbridge.web.record_waits import RecordWaits
 
 
@@ -49,6 +51,11 @@ def wait_for_records_separately() -> None:
 
 def fetch_documents_after_the_merge() -> None:
     document_fetch.MIN_EARLY_FETCH_ROUND_TRIP_S = math.inf
+
+
+def keep_backlog_limit_during_searches() -> None:
+    backlog.MIN_BUSY_SEARCH_RATE = math.inf
+    term_indexing.MIN_URGENT_BYTES = backlog.MAX_NODE_BACKLOG_BYTES // 4
 
 
 def skip_audit_wait() -> None:
