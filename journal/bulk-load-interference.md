@@ -50,3 +50,18 @@ also has the cheaper scans and exchanges, so the pacing's gain is not isolated.
 **That misses 100 ms.** The load ran at about the budget's minimum, so pacing had nothing left to take. No run had separate machines.
 An entry of 1,024 documents also holds all three replicas' loops at the same moment, so no hedge helps. Smaller entries would change
 the idempotency keys of a retried request across the upgrade.
+
+## The tail was the term backlog
+
+We expected the entries' time on the event loops. But traces of the slowest searches showed almost no queueing, and a profile showed scan threads in `build_segment`: a hybrid search first indexes the rows that await the term index's builder.
+That takes 12 ms per entry, and the limit of 3 MiB allowed six. Every replica has the same backlog, so hedges only repeated the work. The budget saw none of it, because it is no queueing delay.
+
+While a node gets five searches a second, its limit is now 256 KiB, so each leader adds one entry at a time. On an idle 32-core machine, with three cores per node, 200 searches/s from the other site, and loads of 130,000 documents into a site that grew from 375,000 to 1.2M, alternately:
+
+| Limit | p50, ms | p99, ms | Slowest, ms | Documents/s |
+|---|---|---|---|---|
+| 3 MiB | 15, 14, 14 | 75, 105, 54 | 107, 160, 107 | 11,800, 11,200, 14,600 |
+| **256 KiB** | 14, 16, 12 | 49, 56, 54 | 68, 74, 76 | 12,900, 13,000, 12,100 |
+
+In the same runs, p99 was 42, 41 and 37 ms during a round, 18 to 24 during the build, and 15, 16 and 16 around the cutover. No search failed. These sites have no delay between them, so a distant bank adds its round trip.
+What remains is one entry's 12 ms, and about 17 ms on the event loop. Nodes that share their cores with other load can still exceed 100 ms: two runs on the shared machine had 121 and 55, against 102 and 61.

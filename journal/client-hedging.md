@@ -19,3 +19,27 @@ Not built:
 - A thread pool for the synchronous client. Its threads are joined at exit, so a command would still wait for the
   paused gateway. Each attempt gets a daemon thread instead. The first needs one too, because the caller must be able to
   return while it blocks. A client with one URL starts no thread.
+
+## Leaving a slow gateway
+
+At 400M documents, most of the slowest 1% of the searches waited for their own gateway, and the driver had only one. It now uses the SDK's `ServerOrder` and `SearchHedger`. That showed three faults of a busy client:
+
+| Fault | Change |
+|---|---|
+| New searches went to a paused gateway until a hedge had won, and any older answer moved them back | They move when a search is late. A gateway that has been silent since it was late gets none. |
+| A slow gateway raised the 90th percentile, so it caused no hedge and kept its searches | The delay is the 95th percentile, and at least 1.5 times the median. The median spares a narrow distribution, which was the objection above. |
+| Ten saved hedges were fewer than the searches in flight | A client starts with ten, and saves up to 100. |
+
+Searches stay with one gateway at a time. Alternating would halve the batches, and each batch costs an exchange at every site.
+
+[The same harness](search-tail.md#method), with stalls at 40 sites and 250 queries/s, at f607da68. Pauses last 200 ms, and take 3% of each gateway's time, so that a run of 30 s has several. The three changes were not measured separately.
+
+| Gateways | Their pauses | p50, ms | p99, ms | Extra searches |
+|---|---|---|---|---|
+| 1 | No | 50, 50, 50 | 72, 67, 66 | |
+| 2 | No | 50, 50, 50 | 67, 68, 72 | 0.2%, 0.5%, 0.7% |
+| 1 | Yes | 50, 51, 50 | 246, 259, 220 | |
+| 2 | Yes | 50, 50, 50 | 133, 132, 126 | 2.5%, 3.5%, 2.6% |
+
+A hedged search takes 2.5 times the median, so it misses 100 ms. By calculation, a pause costs the searches of 75 ms instead of 250, and p99 holds while a gateway is paused for up to about 2% of the time.
+A busy client could notice the silence sooner, and hedge all its searches at once. That was not built: it would not help an analyst with one search.

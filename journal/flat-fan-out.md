@@ -55,7 +55,7 @@ Idle, seed 11, three runs of 7 s. Both commits ran at the same time on separate 
 
 **The gain is small on an idle machine, where c6df0b5 also meets 50 and 65 ms at 250 queries/s.** The saving per batch is spent on smaller batches, so the CPU time per query
 did not fall. The goals at 500 queries/s and at 200 sites are missed. At 1,000 queries/s with 1,200 connections the new code was slower: p99 252 and 264 ms, against 96 in one run
-of c6df0b5. The limit of 16 searches per turn is the likely cause; that was not isolated.
+of c6df0b5. We suspected the limit of 16 searches per turn, [wrongly](search-tail.md).
 
 ## Messages
 

@@ -66,3 +66,29 @@ under a second of CPU took 5 s, and the recording client stalled too. The last c
 - A process that gets no CPU for tens of milliseconds at a deadline still answers late.
 - A screened refusal trusts a token that the handler accepted up to 10 s earlier, so a revoked token can get 429 instead of 401 for that long.
   A client that pipelines its next request gets the refusal before the audit record is durable.
+
+## Cheaper refusals, and handshakes in threads
+
+The first two limits above shared a cause: the event loop's TLS transport and aiohttp's parser ran before any of our code. `web/tls_transport.py` now runs TLS on memory buffers. It computes handshakes in two threads, since OpenSSL releases the GIL.
+The screen matches a request's bytes with one strict regular expression, and leaves any doubtful header to the parser. The response's bytes are cached, apart from the request id.
+
+One process with 40 stub sites serves about 1,200 queries/s.
+
+| Code | Machine | Offered per second | Answered per second | p99 of answers; of refusals, ms | Late |
+|---|---|---|---|---|---|
+| Before | Shared, one run | 4,500 | 248 | 922; 405 | 2 |
+| With those changes | Shared, one run | 4,500 | 590 | 539; 179 | 0 |
+| Also no backups in a standing queue (d203ce6d) | Idle | 5,000 | 676, 1,016, 771 | 516 to 646; 130 to 253 | 0 |
+| Also [no garbage per request](search-tail.md) (f607da68) | Idle | 5,000 | 1,112, 1,121, 1,228 | 364 to 415; 80 to 90 | 0 |
+| The same | Shared | **6,000** | 1,003, 1,180, 1,114 | 368 to 430; 65 to 120 | 0 |
+
+So five times the capacity keeps 83% to 98% of it. Larger batches pay for a part of the refusals. A refusal still waits about three turns of the event loop, for its audit record.
+
+During 600 new connections with a search each, on the shared machine, three runs:
+
+| Code | The burst took, s | Another client's median, ms | Its slowest search, ms |
+|---|---|---|---|
+| eb1f7d0e | 3.5, 3.9, 3.1 | 97, 108, 83 | 169, 146, 125 |
+| New | 1.8, 1.6, 1.8 | 7, 51, 8 | 191, 162, 198 |
+
+The slowest search did not improve, and we did not find out why. A connection cannot be refused before its handshake, so the burst itself still exceeds `timeout_ms`.
