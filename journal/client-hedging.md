@@ -26,7 +26,7 @@ At 400M documents, most of the slowest 1% of the searches waited for their own g
 
 | Fault | Change |
 |---|---|
-| New searches went to a paused gateway until a hedge had won, and any older answer moved them back | They move when a search is late. A gateway that has been silent since it was late gets none. |
+| New searches went to a paused gateway until a hedge had won, and any older answer moved them back | They move when a search is late. A gateway that has been silent since it was late gets none. Calls without a hedge follow only after an answer, since a silent gateway would cost them a timeout. |
 | A slow gateway raised the 90th percentile, so it caused no hedge and kept its searches | The delay is the 95th percentile, and at least 1.5 times the median. The median spares a narrow distribution, which was the objection above. |
 | Ten saved hedges were fewer than the searches in flight | A client starts with ten, and saves up to 100. |
 

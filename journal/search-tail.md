@@ -35,7 +35,7 @@ At d203ce6d, seed 11:
 | Each search starts its own audit block, as before | 51.0, 50.9, 50.8 | 84, 82, 88 | 2.2 to 2.3 | |
 | No wait for the audit record: the most that an overlap could gain | 48.8, 48.6, 48.7 | 79, 84, 85 | 2.0 | |
 
-At f607da68, seed 12, without the pauses of the next section: p99 was **72, 67 and 66,** and 82, 92 and 77 with the earlier backups. The backups cost the gateway 4% of its CPU time,
+At f607da68, seed 12, p99 was **72, 67 and 66,** and 82, 92 and 77 with the earlier backups. The backups cost the gateway 4% of its CPU time,
 and a node now gets 0.57 backups per exchange instead of 0.3. They are not sent while admission is limited or searches wait for the event loop. Before, a lagging gateway measured longer round trips, and so sent more.
 
 **The early fetch** reads the own documents that survive the nearer sites' hits, once the longest round trip has passed. It gains 2 ms at p50, the time of the read, for a second merge and, by calculation, 40% more reads.

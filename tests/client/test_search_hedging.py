@@ -116,6 +116,14 @@ def test_answers_of_earlier_searches_do_not_move_searches_back():
     assert order.list_indexes() == [1, 0]
 
 
+def test_calls_without_a_hedge_move_only_to_a_gateway_that_has_answered():
+    session = Session(URLS, "t", 60, 5, 120)
+    next(search(session, "q")).request_hedge()
+    assert next(search(session, "q", exact=True)).url.port == 1
+    session._order.record_answer(1, 1)
+    assert next(search(session, "q", exact=True)).url.port == 2
+
+
 def test_silent_gateway_gets_searches_again_only_after_it_has_answered():
     order = hedging.ServerOrder(2)
     order.record_answer(1, 0)

@@ -25,16 +25,17 @@ class ServerOrder:
 
     def __init__(self, server_count: int, preferred_index: int = 0) -> None:
         self._server_count = server_count
-        self._preferred_index = preferred_index
+        self._preferred_index = self._proven_index = preferred_index
         # The servers that have not answered since they failed or were late.
         self._silent_indexes: set[int] = set()
 
-    def list_indexes(self) -> list[int]:
-        first_index = self._preferred_index
+    def list_indexes(self, is_hedged: bool = True) -> list[int]:
+        """Without a hedge, a silent server costs a timeout. So such a call moves only after an answer."""
+        first_index = self._preferred_index if is_hedged else self._proven_index
         return [*range(first_index, self._server_count), *range(first_index)]
 
     def prefer_next_server(self) -> None:
-        self._preferred_index = (self._preferred_index + 1) % self._server_count
+        self._preferred_index = self._proven_index = (self._proven_index + 1) % self._server_count
 
     def record_late_search(self, index: int) -> None:
         self._silent_indexes.add(index)
@@ -48,6 +49,8 @@ class ServerOrder:
         if index != first_index:
             self._silent_indexes.add(first_index)
             self._preferred_index = index
+        if index == self._preferred_index:
+            self._proven_index = index
 
 
 class SearchHedger:

@@ -188,7 +188,7 @@ class Session:
         has_warned = False
         while True:
             errors = []
-            indexes = self._order.list_indexes()
+            indexes = self._order.list_indexes(call.is_hedged)
             attempts = [self._send_request(self._urls[index] + call.path, call, decode) for index in indexes]
             results: dict[int, T | TenbridgeError] = {}
             if call.is_hedged and attempts[1:]:
