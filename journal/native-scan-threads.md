@@ -53,6 +53,10 @@ The loop keeps the scans below 1 ms, since sending all to the pool cost 50 to 90
 The node already reads the scan's CPU clock to decide on its own hedges, so it now sends an empty frame at each such check. A node that pauses in mid-scan is hedged 12 to 32 ms after its last report.
 The limit of 50 ms had also applied to a whole batch, which then restarted in one thread. It now applies to each query.
 
+**Fewer restarts on nodes with many cores.** A scan above 4 ms restarted in up to four Python threads, each of which repeats the vector search. Below 7 ms, that also took longer. The limit is now 12 ms, and a batch is never divided so.
+We emulated a large node by dividing both limits by five, at 500,000 documents and eight cores per node. Scans then took 863 and 870 µs per exchange instead of 947 and 999, and 850 with no division at all; p99 was 11 to 14 ms either way.
+A query of 45 ms should now take about 31 instead of 23. Neither was measured at full size.
+
 **The probe turn** has a price. In `python -m benchmarks.scan_overload` at five times the capacity, one user with half 2 ms and half 198 ms scans gets 29% of them answered instead of 20%,
 but only 0.74 of the thread's time is goodput instead of 0.93. The other eleven cases changed by -0.02 to +0.05. Letting the overtaking scans lower the user's estimate gave 0.67.
 

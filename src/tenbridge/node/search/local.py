@@ -47,8 +47,9 @@ MAX_READING_THREADS = 2
 MAX_PART_QUERIES = 8
 # A short search that needs longer, and `SLOW_SCAN_FACTOR` times its estimate, restarts in the long threads.
 MAX_SHORT_SCAN_S = 0.05
-# The same while several long threads are idle. Two of them need 0.6 times as long, and a fifth more CPU.
-MAX_UNDIVIDED_SCAN_S = 2 * TIME_SLICE_S
+# The same for a single query while several threads are idle. Four need 0.4 times as long, and more CPU, so
+# a restart saves time only for a scan of about twice this limit (journal/native-scan-threads.md).
+MAX_UNDIVIDED_SCAN_S = 0.012
 SLOW_SCAN_FACTOR = 3
 # Each part repeats the vector search.
 MAX_SHARD_PARTS = 4
@@ -265,8 +266,9 @@ class _LocalSearch:
         if self._is_last_stage:
             scan = self._limit_to_timeout(scan)
         else:
-            is_divisible = self._count_shard_parts() > 1
-            if is_divisible and len(batch.limits) == 1 and expected_s > MAX_UNDIVIDED_SCAN_S:
+            # Several queries share the threads anyway, and would all restart for the slowest one.
+            is_divisible = len(batch.limits) == 1 and self._count_shard_parts() > 1
+            if is_divisible and expected_s > MAX_UNDIVIDED_SCAN_S:
                 self._submit_long_scan(plan, scan)
                 return
             time_limit_s = MAX_UNDIVIDED_SCAN_S if is_divisible else MAX_SHORT_SCAN_S
