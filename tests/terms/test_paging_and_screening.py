@@ -4,6 +4,7 @@ import asyncio
 import csv
 import io
 
+import openpyxl
 import pytest
 
 from tenbridge.client import AsyncClient
@@ -284,6 +285,18 @@ def test_screening_fails_for_a_value_that_cannot_be_searched(cluster, tmp_path):
         "with --name and --identifier"
         in run_screen(cluster, tmp_path, content="a,b\n", expected_exit_code=1)[1]
     )
+
+
+def test_screening_fails_for_a_rounded_account_in_any_column_of_a_workbook(cluster, tmp_path):
+    """A spreadsheet stores `ACCOUNT` as a number with 15 digits and a zero, which no document holds."""
+    workbook, path = openpyxl.Workbook(), tmp_path / "customers.xlsx"
+    for row in (["name", "account"], ["Absent Person", 4417123456789110], ["No Body", "4417123456789110"]):
+        workbook.active.append(row)
+    workbook.save(path)
+    options = ("--name", "name", "--identifier", "account", "--output", tmp_path / "matches.csv")
+    result = run_command("screen", path, *options, "--directory", cluster.directory, expected_exit_code=1)
+    assert "row 1: identifier='4.41712345678911E+15' was rounded" in result.stderr
+    assert "row 2" not in result.stderr
 
 
 def test_a_cursor_expires_at_a_cutover(cluster, client):

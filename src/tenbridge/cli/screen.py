@@ -88,6 +88,7 @@ def screen_customers(
         skip_footer=skip_footer,
         id_column=columns[0],
         text_columns=columns,
+        identifier_columns=tuple(identifier_columns),
         column_options="--name and --identifier",
     )
     customers = read_customers(InputReader([path], options).read_rows(), name_columns, identifier_columns)

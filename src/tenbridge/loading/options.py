@@ -75,6 +75,8 @@ class LoadOptions:
     metadata_columns: tuple[str, ...] = ()
     number_columns: tuple[str, ...] = ()
     date_columns: tuple[str, ...] = ()
+    # Like the id, these hold numbers that are wrong once a spreadsheet has rounded them.
+    identifier_columns: tuple[str, ...] = ()
     date_order: DateOrder | None = None
     decimal_separator: DecimalSeparator | None = None
     chunk_size: int | None = None

@@ -54,7 +54,7 @@ def _read_table(
             raise MalformedInputError(file.name, number, cause)
         values = dict.fromkeys(header.columns) | dict(zip(header.columns, cells, strict=False))
         values.pop("", None)
-        for name in (options.id_name, options.case_name):
+        for name in (options.id_name, options.case_name, *options.identifier_columns):
             if _may_be_rounded(value := values.get(name)):
                 # The notation in which a CSV file shows such a number, and which `read_row_id` refuses.
                 values[name] = f"{value:.{_KEPT_DIGITS - 1}E}"
