@@ -38,13 +38,13 @@ uint64_t hash_spelling(const Word *first, const Word *stop) {
     return hash;
 }
 
-/* The end of a sentence or paragraph also ends a name. */
+/* The end of a sentence or paragraph also ends a name. "|" does not: `tenbridge load` writes it between cells. */
 bool is_name_gap(const Word *word) {
     size_t line_count = 0;
     for (const uint32_t *next = get_gap(word); next < word->characters; next++) {
         line_count += *next == '\n';
         bool is_allowed = *next == '.' ? word->separator == '.' || word[-1].length <= MAX_ABBREVIATION_LENGTH
-                          : *next < 0x80 ? is_any_of(*next, WHITESPACE) || is_any_of(*next, ",-'`\"/_&()")
+                          : *next < 0x80 ? is_any_of(*next, WHITESPACE) || is_any_of(*next, ",-'`\"/_&()|")
                                          : *next != IDEOGRAPHIC_FULL_STOP;
         if (!is_allowed) return false;
     }
