@@ -44,9 +44,10 @@ def parse_arguments():
         "--searchers", type=int, default=2, help="per gateway; each sends up to 3 searches/s"
     )
     workload.add_argument("--large-k", action="store_true", help="add overlapping searches with k >= 64")
-    workload.add_argument("--cursors", action="store_true", help="add searches that follow their cursors")
-    workload.add_argument("--sharing", action="store_true", help="run the share filter workload instead")
-    workload.add_argument("--watches", action="store_true", help="run the workload of watches instead")
+    scenario = workload.add_mutually_exclusive_group()
+    scenario.add_argument("--cursors", action="store_true", help="add searches that follow their cursors")
+    scenario.add_argument("--sharing", action="store_true", help="run the share filter workload instead")
+    scenario.add_argument("--watches", action="store_true", help="run the workload of watches instead")
     workload.add_argument("--full-recall", action="store_true", help="the consortium has recall_target=1")
     workload.add_argument("--abstaining-sites", type=int, default=0, help="so many opt out of training")
     workload.add_argument("--min-cutovers", type=int, default=1)
@@ -65,14 +66,15 @@ def parse_arguments():
     command.add_argument("--spares", type=int, default=0, help="per site; replicas then move all the time")
     command.add_argument("--unprivileged", action="store_true", help="no partitions and no full disks")
     command.add_argument("--slow-disks", action="store_true", help="also delay single processes' fsync calls")
-    command.add_argument(
+    injector = command.add_mutually_exclusive_group()
+    injector.add_argument(
         "--demotions",
         action="store_const",
         const=RandomDemotionInjector,
         dest="injector_type",
         help="also fail a node after another has been absent for long",
     )
-    command.add_argument(
+    injector.add_argument(
         "--upgrades",
         action="store_const",
         const=RandomUpgradeInjector,

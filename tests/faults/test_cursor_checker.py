@@ -20,9 +20,16 @@ def add_walk(history, first=FIRST_PAGE, last=LAST_PAGE, request=None, **last_opt
     return pages
 
 
-def expire_cursor(history):
+def expire_cursor(history, code="cursor_expired"):
     page = add_walk(history)[1]
-    page.status, page.response = 409, {"code": "cursor_expired"}
+    page.status, page.response = 409, {"code": code}
+
+
+def expire_cursor_before_searches(history, versions, code="cursor_expired"):
+    expire_cursor(history, code)
+    history.write_weights(3, seed=3, document_count=100)
+    for index, version in enumerate(versions):
+        history.add_search(60 + 5 * index, "first", version=version)
 
 
 @pytest.mark.parametrize(
@@ -36,6 +43,8 @@ def expire_cursor(history):
         (lambda history: add_walk(history, version=1), "have versions=[1, 2]"),
         (lambda history: add_walk(history, version=1), "version=1 after version=2"),
         (expire_cursor, "without a cutover"),
+        (lambda history: expire_cursor_before_searches(history, [2, 3]), "without a cutover"),
+        (lambda history: expire_cursor_before_searches(history, [3], "conflict"), "without a cutover"),
     ],
 )
 def test_violation_is_reported(tmp_path, change, expected_message):
@@ -55,3 +64,8 @@ def skip_overwritten_document(history):
 def test_allowed_behaviour_is_accepted(tmp_path, change):
     change(history := ExampleHistory(tmp_path))
     assert history.list_messages(CHECKERS["cursors"]) == []
+
+
+def test_expiry_after_a_cutover_is_accepted(tmp_path):
+    expire_cursor_before_searches(history := ExampleHistory(tmp_path), [3])
+    assert not any("cutover" in message for message in history.list_messages(CHECKERS["cursors"]))

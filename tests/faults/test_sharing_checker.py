@@ -27,6 +27,10 @@ def create_request(start, document_id, status=200):
     return Record("sharing_request", start, start + 1, "member", "", status, request, {"state": "pending"})
 
 
+def create_fault_stage(start, end):
+    return Record("stage", start, end, request={"name": "faults"}, response={"is_complete": True})
+
+
 RECORDS = [
     create_change("sharing_write", 0, id="high", tier="high", private=None),
     create_change("sharing_write", 2, id="low", tier="low", private=False),
@@ -48,6 +52,10 @@ RECORDS = [
     ("records", "expected_message"),
     [
         ([], None),
+        ([create_fault_stage(0, 105)], None),
+        ([create_fault_stage(30, 45)], "the run has no forbidden_hits under faults"),
+        ([create_fault_stage(0, 90)], "the run has no open_requests under faults"),
+        ([create_request(100, "high", 500)], "kind=sharing_request has the undocumented status=500"),
         ([create_search(100, "high", "low#chunk=2")], "the hidden id=low#chunk=2 of site=owner is a hit"),
         ([create_search(100, "high", "new")], "the hidden id=new of site=owner is a hit"),
         ([create_search(100)], "the shared id=high is no hit"),

@@ -18,13 +18,12 @@ def check_cursors(analysis):
     for (record, version), (earlier_record, earlier_version) in pair_with_highest_predecessor(observations):
         if record.kind == "page" and version < earlier_version:
             yield f"a page has version={version} after version={earlier_version}", [earlier_record, record]
-    last_version = max((version for _, version in observations), default=0)
     for records in walks.values():
         pages = [record for record in records if record.status == 200]
         versions = {page.response["model_version"] for page in pages}
         if len(versions) > 1:
             yield f"the pages of one search have versions={sorted(versions)}", pages
-        if records[-1].status == 400 or (records[-1].status == 409 and versions <= {last_version}):
+        if records[-1].status in (400, 409) and not _is_expiry(records[-1], versions, observations):
             yield f"a cursor was refused with status={records[-1].status} without a cutover", records[-1:]
         figures["expired_cursors"] += records[-1].status == 409
         figures["pages"] += len(pages)
@@ -39,6 +38,17 @@ def check_cursors(analysis):
         analysis.figures["cursors"] = dict(figures)
         if not figures["required_hits"]:
             yield "no complete walk had a document that it had to list", []
+
+
+def _is_expiry(refusal, page_versions, observations):
+    """The cutover must precede `refusal`, so no later search may have the version of the pages."""
+    if refusal.status != 409 or refusal.response.get("code") != "cursor_expired" or not page_versions:
+        return False
+    newer = [version > max(page_versions) for _, version in observations]
+    return any(newer) and all(
+        is_newer or record.start <= refusal.end
+        for is_newer, (record, _) in zip(newer, observations, strict=True)
+    )
 
 
 def _check_hits(analysis, pages):

@@ -5,9 +5,11 @@ from collections import Counter, defaultdict
 from dataclasses import dataclass
 from itertools import pairwise
 
+from tests.faults.checkers.progress import GENERAL_STATUSES
 from tests.faults.history import Record
 
 DEFAULT_POLICY = {"share_filters": {}, "require_purpose": False, "default_private": False}
+REQUIRED_FIGURES = ("required_hits", "forbidden_hits", "open_requests")
 
 
 @dataclass
@@ -86,25 +88,53 @@ def passes_filter(write, share_filters, member):
 
 def check_sharing(analysis):
     history, figures = SharingHistory(analysis.history), Counter()
-    for record in analysis.history.select_successes("sharing_search"):
-        yield from _check_search(history, record, analysis.staleness_s, figures)
-    for record in analysis.history.select("sharing_request", "sharing_read", statuses=(200, 404)):
-        outcomes = history.list_outcomes(record, record.request["id"])
-        is_open = record.status == 200 and record.response["state"] != "ended"
-        figures["open_requests" if is_open else "refused_or_ended_requests"] += 1
-        if is_open and True not in outcomes:
-            yield f"a request for the hidden id={record.request['id']} is open", [record]
-        if record.status == 404 and (record.kind == "sharing_read" or False not in outcomes):
-            yield f"a request for the shared id={record.request['id']} got 404", [record]
+    yield from _check_responses(analysis, history, figures)
+    for kind in ("sharing_search", "sharing_write", "sharing_policy", "sharing_request", "sharing_read"):
+        statuses = GENERAL_STATUSES | ({404} if kind in ("sharing_request", "sharing_read") else set())
+        for record in analysis.history.select(kind):
+            if record.status not in statuses:
+                yield f"kind={kind} has the undocumented status={record.status}", [record]
     for record in analysis.history.select("stage"):
         if not record.response["is_complete"]:
             yield f"stage={record.request['name']} did not complete", [record]
+        if record.request["name"] == "faults":
+            yield from _check_progress(analysis, history, record)
     for record in analysis.history.select("unexpected_exit"):
         yield f"names={record.response['names']} exited without a fault", [record]
     analysis.figures["sharing"] = dict(figures)
-    for name in ("required_hits", "forbidden_hits", "open_requests"):
+    for name in REQUIRED_FIGURES:
         if not figures[name]:
             yield f"the run has no {name}", []
+
+
+def _check_progress(analysis, history, stage):
+    """The fault-free end of a run must not excuse a cluster that answers nothing under faults."""
+    figures = Counter()
+    list(_check_responses(analysis, history, figures, stage.end))
+    # No hit is required until a put is `staleness_s` old.
+    is_long = stage.end - stage.start >= 2 * analysis.staleness_s
+    for name in REQUIRED_FIGURES if is_long else ("forbidden_hits",):
+        if not figures[name]:
+            yield f"the run has no {name} under faults", [stage]
+
+
+def _check_responses(analysis, history, figures, end_time=math.inf):
+    for record in analysis.history.select_successes("sharing_search"):
+        if record.start < end_time:
+            yield from _check_search(history, record, analysis.staleness_s, figures)
+    for record in analysis.history.select("sharing_request", "sharing_read", statuses=(200, 404)):
+        if record.start < end_time:
+            yield from _check_request(history, record, figures)
+
+
+def _check_request(history, record, figures):
+    outcomes = history.list_outcomes(record, record.request["id"])
+    is_open = record.status == 200 and record.response["state"] != "ended"
+    figures["open_requests" if is_open else "refused_or_ended_requests"] += 1
+    if is_open and True not in outcomes:
+        yield f"a request for the hidden id={record.request['id']} is open", [record]
+    if record.status == 404 and (record.kind == "sharing_read" or False not in outcomes):
+        yield f"a request for the shared id={record.request['id']} got 404", [record]
 
 
 def _check_search(history, record, staleness_s, figures):
