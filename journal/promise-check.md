@@ -704,6 +704,28 @@ the check's sample of about 60 searches fails on one such batch.
 It served 12.8, 15.6 and 11.6 s after its nodes listened, against about 2 s without the loops. Its worker had left the idle class at once, and spent most of that time starting. Giving that worker the node's niceness too
 gave 14.9, 10.1 and 16.5 s in alternation, so that was not kept.
 
+## The features of 0.2.0, combined
+
+A tester who wrote none of them used scripts, which are not in the repository, against three sites of two shards at commit 2031640c. Each answer was compared with a model of the documents and policies.
+
+| Combination | Result |
+|---|---|
+| Share filters and `private` with pages of names, identifiers, exclusions and cases, counts, notices, screening, access requests and audited hits; on 450 and on 40,000 documents, also through a resize from 3 to 6 nodes and back | Exact |
+| `require_purpose` in mixed batches and concurrent searches; `default_private` with records, deletes and `load --resume` | Exact |
+| Watches with filters, flags, released fields, blocks, purposes, quotas, rows split again at another size, and a restore of either bank | One event per record. After a restore, one came again with its `event_id`, as documented. |
+| Four writers and three paging clients, through three killed nodes, an empty disk, a bank's outage, a killed gateway and two cutovers | No violation in 1,412 pages and 378 events. The webhook, which failed 30% of its requests, got all 488 stored events in order. |
+| `screen` of a workbook | **Wrong answer, fixed:** a rounded card number was reported only in the first selected column. Elsewhere its row passed as clear. |
+| `names` on loaded tables | **Wrong answer, fixed:** the loader's `\|` between cells ended a name, so given and family names in adjacent cells never matched. |
+| Names with a title, a suffix or a second person | Missed; now a known issue |
+
+The fault runs had `--sites 3 --documents 2000 --writers 2 --nodes-per-site 3 --shards 2`, on 32 cores that other work kept busy. Each ran once.
+
+| Options of `run` | Commit | Faults | Result |
+|---|---|---|---|
+| `--seed 9101 --duration 200 --cursors --upgrades` | 2031640c | 40 | No violation in 19,969 answered searches, 4,065 pages and 30 cutovers |
+| `--seed 9102 --duration 150 --watches --upgrades --spares 2` | 2031640c | 29 | No violation in 15,675 events; the longest delay was 8.5 s |
+| `--seed 9103 --duration 180 --spares 2 --demotions --slow-disks` | 2031640c | 13 | No violation in 22 cutovers and 60 moved replicas |
+
 ## Not covered
 
 Drifting or frozen clocks on real processes (only steps were injected), network traffic for P9, and corpora beyond

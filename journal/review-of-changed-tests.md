@@ -80,3 +80,19 @@ continue, at ten per second. They have no site filter, so they do not count for 
 | The `--sharing` scenario | Its workload lasts 40 s, and ends with an unfiltered search | As strict: it limits no share of failures. In CI's run of 15 s, hits are required only after the faults, and no minimum of answered searches applies. |
 | `progress` | A `page` may get 409 | Documented, and new with `--cursors`. That checker excuses a 409 if any later cutover occurs in the run, so it would miss a cursor that expires early. It requires no minimum of walks under faults. |
 | The `--watches` scenario | New | It reports missing, repeated, unfounded and misdirected events, and a delay that the status hides. It limits the delay itself only after the recovery. |
+
+## The tests of 0.2.0's features
+
+A tester who wrote none of this code read every removed or changed line of `git diff eb1f7d0e 2031640c -- tests`.
+
+| Test | Change | Result |
+|---|---|---|
+| `progress` | A `page` may get 409 | The former check was wrong: API clients are promised that status. But `cursors` accepted it with any code, and if a cutover came at any later time. **Tightened:** it needs `cursor_expired`, and no search sent after it may have the cursor's version. The 102 expiries of seed 9101 pass. |
+| The `--sharing` scenario | Its workload lasts 40 s, and ends with an unfiltered search | **Weaker:** that fault-free end met the run's only minimums, so a cluster that answered nothing under faults passed. **Restored:** a hidden document must have been searched for under faults, and from 60 s on, a required hit and an open request too. An undocumented status now also fails it. |
+| The `upgrades` checker | The recovery stage's poll may get `version_not_ready` | As strict. Only `wait_for_recovery` sends that query, after the last restart, and it must still succeed at every gateway. |
+| `test_gradual_decline_of_identifier_search_…`, `test_sites_compare_the_identifier_probes_with_the_origin` | Require the rejection only with a lexical weight of 0 | **Weaker, by decision** ([release-gate.md](release-gate.md#identifier-probes-at-40-sites)): the gate now accepts a gradual decline of dense identifier search. |
+| `test_only_a_scan_without_progress_is_hedged` | 24 or more progress reports instead of one | New behaviour: gateways need them repeated. Nothing limits their number. |
+| `test_backlog_beyond_one_turn_…` | Checks the audit records after the replies, in any order | A record now holds its hits, so it follows the scan. The counts are unchanged. |
+| `test_block_is_not_reported_while_the_log_is_replayed`, the half-close known issue | Deleted | `test_outdated_policy.py` and `test_half_close.py` have their cases |
+| `test_decoders.py` | Also accepts `FeatureLevelError` | As strict: the server and the peer both turn it into an error reply |
+| All others | | Only additions, or changed names, arguments and constants |
