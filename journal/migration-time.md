@@ -56,3 +56,10 @@ holds an erased row or omits one that the follower still needs. A range's own co
 | **Mirrored, with shared assignment** | 51,100 | 44 | 343 | 434 |
 
 Every replica still builds its own term index, at about 30 µs per row.
+
+## At 30M documents
+
+Six nodes on an otherwise idle 32-core EPYC machine with AVX2, commit 507e707a, one run. The load ran at 67,400 documents/s, and the last build ended 236 s later. Before, it ran at 54,000, and the builds had not
+ended after 12 minutes. A migration at 500 queries/s took 403 s, at a p99 of 215 ms, with 9.6 cores in the workers and 13.8 idle. **That is still far from the limit,** about 140 s for those 3,900 core-seconds.
+Each worker has at most four threads, and a build's last third runs on one node. The AVX2 kernel then scored one vector per pass over the codebook; with four, an assignment takes 58 instead of 80 µs.
+Nothing here was measured at 400M.

@@ -75,3 +75,56 @@ documents, indexes and heaps needed 117 of 128 GiB; hedges that continue in a st
 would need 21 cores at 3,000 queries/s, and twice that in a burst. Of it, the scan was 57%, mostly sparse postings (`collect_matches` 19%, `refine_matches` 14%), the kernel 20%, Python 12% and RocksDB 5%.
 
 The load ran at 54,000 documents/s. The segments' merges had not ended 12 minutes later, and a restart repeated them for about 7 more, which cost the first run.
+
+### The cause: a convoy at the GIL
+
+Commit 507e707a ran the site again, with nine gateways and all documents in memory ([figures](../docs/performance-site.md)). It still missed 25% of 1,500 queries/s, with 13 idle cores and no disk read.
+The nodes' event loops used less CPU as the rate rose, down to 0.2 cores each. A site of 4M documents collapsed alike, so the scan was not the limit.
+
+Its loop spent 46% of its time in TLS reads and writes, which release the GIL, and 22% in waking threads. A node on 32 cores had 16 Python threads for reads by row, 16 for short scans and 8 for long ones.
+The loop queues behind all of them, and on a virtual machine each hand-off must wake a halted core. Single runs of 10 s at 4M, commit 5ff22c30, each row with the changes above it:
+
+| Variant | Misses at 2,000/s | At 3,000/s |
+|---|---|---|
+| Unchanged | 54% | 96%, 98% |
+| Two threads for reads by row | 40% | 98% |
+| Four Python threads each for short and long scans | 15% | 48% |
+| Four native threads too, so that a busy node divides fewer scans by shards | 0, with a p99 of 981 ms | 19% |
+| A switch interval of 5 ms instead of 0.5 | | 72% |
+
+We kept the Python limits and the fourth row's rule for dividing, but one native thread per core: four would cap a large node's scans. **That combination was not measured,** and none of the variants ends the convoy.
+The next step is to read documents and to search identifiers in the native threads, so that a short search needs no Python thread.
+
+**Wrong guesses.** On the development machine four gateways saturated first, and documents on disk doubled the misses. Both are limits too, but neither was the ceiling.
+
+Even without the convoy, the nodes' 8.5 ms and the gateways' 3 ms per query need 34 cores at 3,000 queries/s, and twice that in a burst. One 32-core machine cannot meet this row.
+
+## A second series, on fresh seeds
+
+Corpus seed 13 and query seed 17, at 10M documents on an Emerald Rapids virtual machine with a load of 25 to 55. The kernel scores every candidate, and its deep vector searches were still complete.
+
+| c6df0b5 / new | Required | Synthetic | Text | Notes |
+|---|---|---|---|---|
+| Mix of 600, mean ms | | 5.44 / 1.11 | 19.7 / 2.44 | 63.7 / 2.59 |
+| Ratio, three runs | 5 | **4.9, 4.9, 4.8** | 8.3, 8.1, 8.0 | 24, 25, 25 |
+| Ratio for long queries | 2 on text | 2.4, 2.4, 2.3 | 3.8, 4.0, 3.7 | 9.1, 9.2, 9.1 |
+| Lowest recall of any kind | 0.95 | 0.978 | 0.960 | 0.979 |
+| Bytes per row | +10% | -5% | +4% | -4% |
+| Build CPU | +10% | -10% | -6% | -2% |
+| Measured / roofline | | 3.4 | 5.0 | 4.5 |
+
+**The synthetic mix misses its ratio narrowly.** The final kernel gave 4.8, 4.9 and 5.0 on corpus seed 19 and 1,000 queries of seed 23. Short queries gain only 4.1 to 4.3 times there. The rest of the ratio comes from a few
+identifier queries that took c6df0b5 500 ms, so it follows their number: 25 in the first series' 1,000, and 6 in 600 and 16 in 1,000 here. The peers were not measured again.
+The roofline is that of [lexical-first-scan.md](lexical-first-scan.md#distance-to-the-roofline), from a Zen 5's memory, and scaled from 3M for the synthetic corpus.
+
+## nDCG@10 end to end
+
+`benchmarks.ranking_quality`: 2,000 paired queries through the API of one site of 300,000 documents, after three rounds under each build.
+
+| | c6df0b5 | eb1f7d0e | Difference (standard error) | Default against `exact` |
+|---|---|---|---|---|
+| Synthetic | 0.7623 | 0.7533 | -0.0090 (0.0015) | 0.0000 |
+| Notes | 0.6694 | 0.6715 | +0.0021 (0.0011) | -0.0001 |
+
+The first difference is above the limit of 0.005, but each cluster trains its own model. Two more trainings per build, searched by brute force with the same queries, gave 0.7565 and 0.7574 against 0.7567 and 0.7559.
+So the three synthetic pairs average -0.003, and one build's trainings differ by up to 0.006. With equal vectors, omitting terms costs at most 0.0003 on each of four models.

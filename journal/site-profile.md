@@ -332,3 +332,84 @@ a re-embedding without queries. [stolen-time.md](stolen-time.md) has the later r
 
 Two short warm-ups at 1,000 and 3,000 queries/s started directly after the bulk load, before any index was built, and nearly all their queries were refused. That overload may explain the
 larger heap. Of the valid run's 11,900 queries over 100 ms, 7,300 fell between 222 and 258 s. We did not examine that interval.
+
+## Release 0.1.0
+
+The [`site` profile](../docs/benchmarks.md) with 30M documents loaded, 8 shards x 3 replicas on six nodes, and default settings. Each
+figure is from one run.
+
+| Measure | Result | Target | Met |
+|---|---|---|---|
+| Queries/s through a migration | 3,000 at a p99 of 98 ms; 143 and 239 ms in two runs on a busy host | 3,000 at 100 ms | Without margin |
+| Durable bulk load | 115,200 documents/s; 104,100 beside a run of the tests | 100,000 | Yes |
+| Re-embedding and indexing three replicas | 36 core-minutes, which is 9 minutes of 4 cores | 15 minutes | Yes |
+| Acknowledgement to searchable | p99 90 ms at 3,000 queries/s | 1 s | Yes |
+| Index per document, replica and version | 307 bytes | 320 | Yes |
+| Account numbers found | 381 of 381, about 3 ms later than a dense query¹ | All, no later | Partly |
+| Recall@10 under filters | 0.956 or more¹ | 0.95 | Yes |
+
+¹ On virtual machines.
+
+### Hardware
+
+Searches, bulk loads and the re-embedding ran on a 32-core AMD EPYC (Zen 5) virtual machine with 128 GiB, with the driver, eight gateways and seed 7; the busy-host runs and the first bulk load used seed 6, and
+the re-embedding without queries seed 5. Tuning used seed 3. The disk held only the documents, so the indexes were in a tmpfs with huge pages (`huge=within_size`).
+
+The other figures are from a build before 0.1.0 on six virtual machines with 5 vCPUs and 20 GB, each with a node and a gateway, with seed 2.
+They have a round trip of 2 ms, and 10% to 40% of their document reads went to disk.
+
+### Searches
+
+One valid run at 3,000 queries/s, with both stall models and the profile's writes, for the 1,009 s of a round, a complete re-embedding and a cutover:
+
+| Measure | Result |
+|---|---|
+| p50 / p99 | 29 / 98 ms; p99 71 ms around the cutover, and 156 ms in the worst 10 s |
+| Misses | 0 of 3,017,871 |
+| Recall@10, recall@100 | 0.977, 0.996 |
+| Re-embedding | 30,400 documents/s |
+| CPU ms per query | Nodes 3.6, gateways 0.8, workers 0.7 |
+| Cores stolen by the hypervisor | 0.1 |
+| Hedges of a shard group | 13% of the batches |
+| Memory and disk | 18 GB of heap, 57 GB of disk and 28 GB of index per version |
+
+Nearly all of the cost is per query, so a burst of twice the rate needs the whole machine, and that sets the limit. So the p99 exceeds 100 ms
+once [the host withholds about one core](stolen-time.md#the-site-profile). Scans and the reading of
+documents each take about a quarter. In a build before 0.1.0, three nodes saturated their GILs near 2,000 queries/s, so plan six for this size and rate.
+
+![Latency through a migration at 3,000 queries/s](../docs/images/site-migration.png)
+
+### Bulk load
+
+29.9M documents of about 500 bytes without metadata, through the API in requests of 5,000. On six nodes the machine was 95% busy, half
+of it with index builds, which continued for three to six minutes after the load. On three nodes and a build before 0.1.0, their event loops limited it to 71,900 documents/s.
+A node then held 470 bytes of documents and 120 of term index per document.
+
+### Re-embedding and indexing
+
+Without queries or `reembed_rate_limit`, from the commit of a round to the activation. The run was not confined to 4 cores;
+the time on 4 cores is its CPU time divided by four. On the virtual machines, it took 52 core-minutes.
+
+| | |
+|---|---|
+| Elapsed | 483 s |
+| Workers | 27.8 core-minutes: each row is embedded once, and each group of nodes builds one segment |
+| Nodes | 8.4 core-minutes: reading texts, and copying vectors and segments |
+
+### Identifiers, filters and batches
+
+One request at a time through the API, with 1% of shard requests delayed. Each filter has 25 queries, compared with exact
+searches. A *topic* filter follows the text, and the other is independent of it.
+
+| Search | p50 / p90, ms | Result |
+|---|---|---|
+| Dense | 23 / 30 | Recall@10 1.000 |
+| Account number: plain, with spaces, with dashes | 27 / 37, 26 / 32, 25 / 30 | 127 of 127 found, each |
+| Filter that selects 0.01% | 21 / 28 | 1.000 |
+| 0.1%; topic 0.3% | 27 / 31; 28 / 30 | 1.000; 1.000 |
+| 1%; topic 1.25% | 37 / 49; 36 / 55 | 1.000; 1.000 |
+| 3%; topic | 32 / 41; 30 / 78 | 0.980; 0.972 |
+| 10%; topic | 33 / 40; 33 / 65 | 0.976; 0.972 |
+| 50%; topic | 59 / 73; 53 / 61 | 0.984; 0.956 |
+| Grouped by case | 23 / 36 | 0.984 |
+| Batch of 64 | 109 / 128 | No error |

@@ -39,8 +39,10 @@ from tenbridge.transport.flushing import Flusher
 
 logger = logging.getLogger(__name__)
 
-# Each further thread also competes with the event loop for the GIL (journal/site-profile.md).
 MAX_SCAN_THREADS = 16
+# The event loop queues for the GIL behind every Python thread, after each system call. With one per core, a
+# node stalled while most cores were idle (journal/scan-acceptance.md).
+MAX_PYTHON_SCAN_THREADS = 4
 # Reading a document holds the GIL, so more threads would starve the event loop (journal/reading-threads.md).
 MAX_READING_THREADS = 2
 # A part's native scan cannot be interrupted, so this bounds the work that outlives a cancellation.
@@ -113,18 +115,28 @@ class LocalSearcher:
         self._verification: asyncio.Task[None] | None = None
         core_count = min(len(os.sched_getaffinity(0)), MAX_SCAN_THREADS)
         self.pool = ShortScanPool(core_count, flusher)
+        self._core_count, half_count = core_count, max(core_count // 2, 1)
+        thread_counts = {
+            CostClass.SHORT: min(core_count, MAX_PYTHON_SCAN_THREADS),
+            CostClass.LONG: min(half_count, MAX_PYTHON_SCAN_THREADS),
+            CostClass.EXACT: half_count,
+        }
+        # A short search that waits delays every bank's answer, and a replica may be idle.
         self.executors = [
-            # A short search that waits delays every bank's answer, and a replica may be idle.
-            ScanExecutor(core_count, allows_late_start=False)
-            if cost_class is CostClass.SHORT
-            else ScanExecutor(max(core_count // 2, 1))
-            for cost_class in CostClass
+            ScanExecutor(thread_counts[each], allows_late_start=each is not CostClass.SHORT)
+            for each in CostClass
         ]
         # Reads by row may wait for the disk, and must then hold no scan thread.
-        self.row_executor = ScanExecutor(core_count, allows_late_start=False)
+        self.row_executor = ScanExecutor(min(core_count, MAX_READING_THREADS), allows_late_start=False)
         self._reading_executors = [
             ScanExecutor(min(each.thread_count, MAX_READING_THREADS)) for each in self.executors
         ]
+
+    def count_free_parts(self) -> int:
+        """Return into how many parts a scan may be divided. Each running native scan takes one away."""
+        running_count = self._core_count - self.pool.idle_thread_count
+        idle_count = self.executors[CostClass.LONG].idle_thread_count
+        return max(min(idle_count, min(self._core_count, MAX_SHARD_PARTS) - running_count), 1)
 
     def select_executor(self, batch: QueryBatch) -> ScanExecutor:
         selection = batch.options.selection
@@ -333,11 +345,7 @@ class _LocalSearch:
 
     def _count_shard_parts(self) -> int:
         """Only the postings are divided, so a dense search gains nothing."""
-        searcher = self._searcher
-        idle_count = min(
-            searcher.executors[CostClass.LONG].idle_thread_count, searcher.pool.idle_thread_count
-        )
-        return max(min(idle_count, MAX_SHARD_PARTS), 1) if self._request.batch.scored_terms else 1
+        return self._searcher.count_free_parts() if self._request.batch.scored_terms else 1
 
     def _submit_long_scan(self, plan: SearchPlan, scan: ShardScan) -> None:
         batch, executor = self._request.batch, self._searcher.executors[CostClass.LONG]
