@@ -185,6 +185,36 @@ def test_last_rows_with_equal_vectors_and_a_lower_lexical_score_are_found(tmp_pa
     np.testing.assert_allclose([hit[2] for hit in hits], scores[:limit], atol=2e-3)
 
 
+def test_deep_vector_searches_keep_the_recall_of_queries_with_one_frequent_word(tmp_path):
+    """Most queries match no topic. The others have 30 equal rows, which lack the word or have a low score."""
+    random, row_count, dimension, query_count = np.random.default_rng(9), 60_000, 64, 40
+    vectors = normalize_rows(random.standard_normal((row_count, dimension)))
+    queries = normalize_rows(random.standard_normal((query_count, dimension))).astype(np.float32)
+    texts = np.array(
+        [f"{'payment ' * (row % 3 > 0)}{'x ' * (60 + row % 7)}" for row in range(row_count)], object
+    )
+    for query, rows in zip(queries[:10], random.permutation(row_count)[:300].reshape(10, 30), strict=True):
+        vectors[rows], texts[rows] = query, f"{'payment ' * (rows[0] % 2)}{'x ' * 150}"
+    index = VersionIndex(tmp_path, dimension, [0], 0.95)
+    snapshots = {0: create_snapshot(0, np.ones(row_count, bool))}
+    index.append_vectors(0, 0, vectors.astype(np.float16))
+    job = index.plan_job(snapshots)
+    run_index_job(job, np.zeros((0, dimension), np.float32))
+    index.install_job(job)
+    # A cheap vector search makes the scan deepen it, instead of scoring the word's 40,000 rows.
+    scan = index.prepare_scan(snapshots, False)._replace(seconds_per_query=1e-5)
+    assert scan.segments and scan.miss_share
+    postings = build_postings(texts, 0, row_count)
+    for weight, limit in itertools.product((1, 3, 8), (1, 10, 100)):
+        model, recalls = LexicalModel(weight), []
+        lexical = LexicalSearch(((postings,),), (model.parse_query("payment absent").content,), (10,))
+        scores = queries @ vectors.T + model.score_texts(["payment absent"], texts.tolist())
+        for query, row_scores in zip(queries, scores, strict=True):
+            (hits,) = select_detailed_hits([scan.search(query.data, (limit,), lexical)], (limit,))
+            recalls += [hit[2] >= np.sort(row_scores)[-limit] - 1e-3 for hit in hits]
+        assert len(recalls) == query_count * limit and np.mean(recalls) >= 0.95
+
+
 @pytest.mark.parametrize(
     "create_damage", [bytes, lambda size: b"\xff" * size, np.random.default_rng(1).bytes]
 )
