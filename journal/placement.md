@@ -44,7 +44,7 @@ Twelve nodes need four calls per search, and already had a median of 32 ms on th
 and the timeouts of the puts were not traced. The repair of 56 s copied its first segment, and then built for 36 s; that segment probably lacked the shards that its source had just gained.
 
 **Limits.** A node holds 0.93 GB: 0.35 of documents, 0.23 of vectors and segments, and 0.35 of terms. At the disk's 500 MB/s that takes 1.9 s, and the 0.58 GB that are copied would take 0.5 s at 10 Gbit/s. A repair takes ten times the disk's limit: 10 s for
-the databases, 4 to 6 s for vectors, and 3 s for terms and segments. The copies are paced by the background budget, and shared their cores with the searches. Five million documents have not been measured.
+the databases, 4 to 6 s for vectors, and 3 s for terms and segments. The copies are paced by the background budget, and shared their cores with the searches. [replica-copies.md](replica-copies.md#millions-of-documents) has later runs, with up to five million documents.
 
 **The estimate** extrapolates from the stages' shares of these repairs. At half time it was 21 and 25 s for moves of 21 and 18 s, and 80 s for one of 134 s: a segment build reports no progress.
 

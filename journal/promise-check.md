@@ -684,6 +684,7 @@ Options and checkers were unchanged. Each commit ran each seed once, on a machin
 | 802 | d203ce6d | 4 | 14 of 69 | 1 of 721 | **Failed `deadlines`:** one batch |
 | 36 | 801a032e | 32 | | | Passed, also `policy` |
 | 807 | 801a032e | 32 | 0 of 38 | 0 of 471 | Passed |
+| 806 | 8a8f5400 | 32 | 4 of 157 | 1 of 902 | Passed |
 
 - **No response.** All nine were single searches of a burst, on new connections. Their neighbours had a `took_ms` of 60 to 500 but took the client 2 to 3 s, so the time passed before the request was read.
   Each step of a handshake waited for a turn of the gateway, which was running the burst, and for one of the client, which stalled for up to 0.67 s. Handshakes have left the event loop since 93e60ce2, and neither later run had such a search.

@@ -47,6 +47,55 @@ A node holds 0.37 GB of documents and vectors, which the disk writes in 0.2 to 1
 |---|---|
 | Documents | A learner awaits the demotion of a dead voter, up to 15 s after its death. The source verifies each snapshot at 2 µs per key, once per learner. |
 | Vectors | The budget starts at 8 MiB/s per source and rises by a quarter every 0.5 s, so a short copy never reaches its limit |
-| Segments, when a node gains shards | It still builds one segment of all rows. Appending a peer's segment as a further level would avoid that. Not built. |
 
 Term segments are rebuilt from the documents, at the same time as the vectors are copied.
+
+## Nodes that gain shards
+
+In a move from 12 to 3 nodes with 280,000 documents, the third node restarted only after 26 s, and the move took 51 s. Two causes:
+
+| Cause | Change |
+|---|---|
+| A node built one segment of all its rows | It appends a voter's first segment as a further level, with an empty range for its own shards. If no copy fits, it builds only the new shards. A merge follows in the background. |
+| Its voters counted as unready until then, so the next node could not restart | A voter's readiness ignores the node's learners |
+
+The first version copied from the voter that served most of the new shards. That was soon the first node to gain them, whose first segment lacks them, so the others built after all (59 s, with a round).
+The source is now the voter that hosts the fewest shards. The three new replicas of a shard also asked the same voter, and shared its budget: at 5M documents the segments ended 34 s after the vectors. They now start at different voters.
+
+A learner's term index is now built within the background budget, because a node that gains shards serves meanwhile. **That lengthens a shrink:** the terms end last, at 78 of 82 s with 4M documents, and at 88 of 93 s
+with 750,000 on four busy cores. Its gain in latency was not measured alone. A learner also votes only with at most 16,384 pending rows, not 65,536.
+
+## Puts during restarts
+
+100,000 documents, 40 puts/s, on a busy machine. Each cell covers the moves 3, 6, 3, 6, 3. The first build ran twice, before and after the second and third.
+
+| Build | Put p99, ms | Slowest put, ms |
+|---|---|---|
+| Before | 314 to 2,208 | 355 to 3,099 |
+| A replica whose database was just opened is the last choice as a successor, because its puts are barriers | 320 to 439 | 325 to 876 |
+| A leader also does not await a disconnected follower until its next reply | 217 to 353 | 327 to 506 |
+| **Nor until it has replayed its log** | 50 to 110 | 186 to 394 |
+
+Spacing the restarts by one barrier wait would also have avoided the barriers, but lengthens every move and rolling restart.
+
+## Millions of documents
+
+`docs/resizing.md` has the figures. Two runs, on an idle 32-core machine:
+
+| Documents | Move | Databases, vectors, terms and segments ended after | Done after |
+|---|---|---|---|
+| 5M, 13eb56e7 | To a spare | 30, 56, 76 and 64 s | 77 s |
+| | 3 to 6 | 21, 36, 56 and 70 s | 93 s |
+| 4M, with all changes | 3 to 6 | 18, 22 and 39 s; segments before the terms | 54 s |
+| | 6 to 12 | 18, 21 and 36 s | 49 s |
+| | 12 to 3 | 29, 39 and 78 s | 82 s |
+
+The repair took 17 times the disk's limit (6.0 GB at 1.3 GB/s), and 25 times that of 10 Gbit/s. The term index bounds it: three threads index for 46 s after the last database has arrived. Copying term segments would
+remove that stage, and is not built. The first run timed out during its move to 12 nodes.
+
+**The first run's move to six nodes failed 1.7% of the searches, and the cause is not proven.** Up to 1.7M documents it did not recur. The new voters had at most seven term segments per shard during the refill and one at their promotion, which rules that guess out.
+The second run failed none, but differs in size, in the changes above, and in a limit on a node's Python threads, whose [competition for the GIL](scan-acceptance.md) stalls many-core nodes. The host had also withheld 359 core-seconds
+from the first run, and 28 from the second.
+
+On four cores of a machine with a load average of 50 to 65, moves from 3 to 6, 12 and 3 nodes with 750,000 documents failed none of 18,799 searches and 3,692 puts, in one run. With 940,000 documents and 300 searches/s on that machine, before the pacing,
+the move to 3 nodes had failed 719 of 12,899. With a round and a cutover, moves of 280,000 documents to 6 and to 3 nodes failed none of 10,197.
