@@ -93,7 +93,7 @@ Spacing the restarts by one barrier wait would also have avoided the barriers, b
 The repair took 17 times the disk's limit (6.0 GB at 1.3 GB/s), and 25 times that of 10 Gbit/s. The term index bounds it: three threads index for 46 s after the last database has arrived. Copying term segments would
 remove that stage, and is not built. The first run timed out during its move to 12 nodes.
 
-**The first run's move to six nodes failed 1.7% of the searches, and the cause is not proven.** Up to 1.7M documents it did not recur. The new voters had at most seven term segments per shard during the refill and one at their promotion, which rules that guess out.
+**The first run's move to six nodes failed 1.7% of the searches, and the cause is not proven.** Up to 1.7M documents it did not recur. The new voters had up to about seven term segments per shard during the refill and one at their promotion, which rules that guess out.
 The second run failed none, but differs in size, in the changes above, and in a limit on a node's Python threads, whose [competition for the GIL](scan-acceptance.md) stalls many-core nodes. The host had also withheld 359 core-seconds
 from the first run, and 28 from the second.
 
