@@ -719,13 +719,16 @@ A tester who wrote none of them used scripts, which are not in the repository, a
 | `names` on loaded tables | **Wrong answer, fixed:** the loader's `\|` between cells ended a name, so given and family names in adjacent cells never matched. |
 | Names with a title, a suffix or a second person | Missed; now a known issue |
 
-The fault runs had `--sites 3 --documents 2000 --writers 2 --nodes-per-site 3 --shards 2`, on 32 cores that other work kept busy. Each ran once.
+The fault runs had `--sites 3 --documents 2000 --writers 2 --nodes-per-site 3 --shards 2`, on 32 shared cores with a load average of 4 to 48. Each ran once. `--sharing` and `--watches` run only their own checker.
 
 | Options of `run` | Commit | Faults | Result |
 |---|---|---|---|
-| `--seed 9101 --duration 200 --cursors --upgrades` | 2031640c | 40 | No violation in 19,969 answered searches, 4,065 pages and 30 cutovers |
+| `--seed 9101 --duration 200 --cursors --upgrades` | 2031640c | 41 | No violation in 19,969 answered searches, 4,065 pages and 30 cutovers |
 | `--seed 9102 --duration 150 --watches --upgrades --spares 2` | 2031640c | 29 | No violation in 15,675 events; the longest delay was 8.5 s |
 | `--seed 9103 --duration 180 --spares 2 --demotions --slow-disks` | 2031640c | 13 | No violation in 22 cutovers and 60 moved replicas |
+| `--seed 9104 --duration 180 --sharing --upgrades` | 9a4af202 | 37 | No violation in 21,520 required and 84,594 forbidden hits |
+| `--seed 9105 --duration 200 --cursors --gateway-processes 2 --spares 2` | 8c44bc13 | 26 | No violation in 18,565 answered searches, 3,807 pages, 28 cutovers and 58 moved replicas |
+| `--seed 9106 --duration 180 --watches --demotions --gateway-processes 2` | ac6250a0 | 18 | No violation in 21,917 events; the longest delay was 9.2 s |
 
 ## Not covered
 
