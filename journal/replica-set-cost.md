@@ -58,3 +58,6 @@ even with cheap scans, when a search waits for the slowest of 40 sites, and each
 That needs all 40 sites on their own machines, but not their documents. 40M documents, a tenth of the target, load in minutes and need only 40 sets of three machines. A 400M run would cost over 400 core-hours, and 287 are left.
 
 **Prediction.** 1,000 queries/s have a p99 of 110 ms, and 3,000 one of 200 ms with under 1% misses. A set costs 1.5 ms per query. The last sites are the largest ones, and those on busy hosts.
+
+**The prediction was too hopeful about the tail:** p99 was 269 ms at 1,000 queries/s, and 3,000 had 5.5% misses. A set cost 1.4 ms per query at 1,000 queries/s and 0.85 at 3,000.
+[Where the time goes](where-the-time-goes.md#40m-documents-with-a5103a66) has the table.

@@ -97,3 +97,45 @@ The rehearsal's first run was ended by a timeout before it saved its write histo
 3. **Waiting: a migration takes eight times its limit on half-idle machines.** Divide a build among the replicas, and let the budget use idle CPU. Move the backfill off the event loop.
 4. **The cutover reads 1.3 GB/s from disk,** and two of its seconds have over 1% misses. These machines reclaim idle page cache, and most indexes had waited minutes for the last site.
 5. **A load writes 6.4 TB for 1.4 TB of data,** and every replica builds its own index afterwards.
+
+## 40M documents with a5103a66
+
+**This is a tenth of the full size.** The remaining budget of 287 core-hours did not allow a 400M run. [The question](replica-set-cost.md#the-second-question-40-sites-with-cheap-scans) was whether the fan-out alone meets the target.
+a5103a66 has native scan threads, two gateways per site with hedging between them, shared index builds, and the audit of hits.
+
+149 machines with 424 vCPUs and a driver, seed 72, otherwise as above. Each site has three nodes of 3 vCPUs, and 14 sites have separate gateway machines. The series took 184 core-hours.
+**The hosts withheld 51 to 66 vCPUs:** over a third of 18 to 27 machines, often two of one site, and 19% of the driver's machine when sampled. Each figure is from one run.
+
+| Phase | Took | Limit | 50% / 90% / last | Computing / sending / disk / idle / withheld, % | Why the last were last |
+|---|---|---|---|---|---|
+| Load, until acknowledged | 156 s | 35 s with the index | 29 / 96 / 156 s, of 117 nodes | Not evaluated | Not evaluated. All sites were indexed within 235 s. |
+| Typical search at 1,000/s | 78 ms | 34 ms | 25 / 41 / 60 ms | 16 / 11 / 1 / 60 / 12 | The last site is 27 ms away, and needs 1.8 attempts. HTTP and the driver add 14 ms, batching and the gateway 5. |
+| Its slowest 1% | 302 ms | 34 ms | 34 / 53 / 247 ms | | One site in 90%, after 2.4 attempts and 42 ms of queueing |
+| Typical search at 3,000/s | 307 ms | 34 ms | 37 / 75 / 214 ms | 29 / 13 / 1 / 41 / 16 | Slower machines: three sites are last in 60%, and two of those have a machine that loses 35% or 57%. HTTP and the starved driver add 68 ms. |
+| Its slowest 1% | 1,221 ms | 34 ms | 78 / 177 / 660 ms | | The same three sites in 90% |
+| Round, at 1,000/s | 46 s | 22 s | Not measured per site | 18 / 11 / 1 / 54 / 16 | Not measured. A round without searches or delays took 21 to 24 s. |
+| Re-embedding | 78 s | 28 s for both rows | 16 / 51 / 78 s | 31 / 11 / 1 / 42 / 15 | Slower machines: two of the last site's lose 47% and 55% |
+| Re-embedding and indexing | 203 s | | 47 / 104 / 203 s | 26 / 11 / 1 / 48 / 14 | A slower machine. In the last 99 s, the busiest worker had 0.65 vCPUs, on the last site's machine that lost 58%, while its peers lost 7% and 22%. |
+| Typical search in that migration | 94 ms | 34 ms | 27 / 45 / 71 ms | 21 / 11 / 1 / 51 / 15 | A different site each time, after 1.9 attempts |
+| Its slowest 1% | 546 ms | 34 ms | 37 / 85 / 430 ms | | That last site in 55%, after 105 ms of queueing |
+
+The limits of the load and the migration are those of the largest site, with 2.9M documents on 9 vCPUs.
+
+| Queries/s | Seconds | p50 / p99, ms | Misses | Nodes' CPU ms per query | Gateways' | Driver's send lag at p99, ms |
+|---|---|---|---|---|---|---|
+| 300 | 15 | 76 / 191 | 0 | 90 | 14 | 25 |
+| 1,000 | 15 | 77 / 269 | 0.05% | 56 | 10 | 17 |
+| 2,000 | 15 | 234 / - | 4.7% | 42 | 8.5 | 60 |
+| 3,000 | 15 | 289 / - | 5.5% | 34 | 6.9 | 68 |
+| **1,000, with a migration** | 252 | 94 / 479 | 0.46% | 62, and 16 in workers | 11 | 19 |
+
+No response broke a promise. Scores and recall were checked in the last run: recall@10 was 0.9995. Nearly all misses were partial answers that listed a site as overloaded. **No run meets the target.**
+
+### What stands in the way
+
+1. **Slow machines, in the tail.** At 3,000 queries/s the servers used only 123 vCPUs and 41% idled, and 90% of the sites had answered a typical search after 75 ms. The rest is the wait for a few sites whose hosts withhold CPU.
+   Such a site sheds load, although one of its machines is often intact. Untried: weighting routes by each node's measured capacity, and moving a build off a slow machine.
+2. **A second attempt is the normal case.** With both stall models, nearly every search waits for a hedge at some site: the last answers 19 ms after the 90%, even at 1,000 queries/s. A p50 of 60 ms needs that gap halved.
+3. **One kind of query, at full size.** A rare term with one frequent word takes [45 to 55 ms at 9M documents per node](replica-set-cost.md#first-series). It has since become only 1.35 times cheaper.
+   It repeats the vector search up to three times; one search that is restricted to the queued candidates is untried.
+4. **The measurement.** The driver's machine added 14 to 68 ms to a typical search, with HTTP. A run needs a driver whose host withholds nothing.
