@@ -70,14 +70,31 @@ but only 0.74 of the thread's time is goodput instead of 0.93. The other eleven 
 | Real scans of 190,000 documents, most in the loop | | 592, 621, 645 | 591, 550, 591 |
 
 **The required half of c6df0b5 is missed, at 0.62,** and a small site gains almost nothing. The audit record now lists the hits, which presumably took what the smaller changes saved.
-Of the 570 µs, about 220 are for receiving 2.06 messages, half of which are backups and their cancellations, and about 110 for audit blocks. The gain is at the sites whose scans need threads.
+Of the 570 µs, about 220 are for receiving 2.06 messages, half of which are backups and their cancellations, and about 110 for audit blocks.
+
+The gain is at the sites whose scans need threads, and near their capacity. `--documents 1200000 --seed 11 --stub-megabytes 0 --puts 10 --load-processes 2 --duration 4`, on an idle AMD EPYC machine with
+CPython 3.13, alternated. The scans took 1.2 to 1.5 ms per exchange in both builds.
+
+| | Exchanges/s | eb1f7d0e | 8c44bc13 |
+|---|---|---|---|
+| µs per exchange, without the scans | 1,000 | 824, 908, 954 | 856, 726, 749 |
+| | 2,100 | 583, 663, 670 | 602, 558, 542 |
+| | 3,000 | 459, 512, 518 | 455, 459, 414 |
+| p50, ms | 1,000 | 4.7, 4.7, 5.0 | 6.1, 5.6, 5.7 |
+| p99, ms | 1,000 | 15, 16, 18 | 20, 17, 17 |
+| | 2,100 | 42, 53, 71 | 44, 44, 40 |
+| | 3,000 | 351, 401, 413 | 96, 101, 56 |
+| Refused or late, % | 3,000 | 4, 5, 5 | 0 |
+
+The medians of the fixed cost fell by 11% to 18%, but the first pair shows no gain. At a low rate, replies are 1 ms later, presumably because the audit record now follows the scan.
 
 ## What did not pay
 
 | Idea | Result |
 |---|---|
 | Read the sockets only every 2.5 or 5 ms | About 15% and 25% less CPU at 2,100/s, but p50 rose from 4 to 12 and 19 ms |
-| A shorter scheduler slice for the loop, or a longer one or `nice` for the pool | p99 28 to 519 ms against 30 to 223 in eight windows each: the machine was too busy to tell |
+| A scheduler slice of 0.3 ms for the loop (`set_loop_time_slice`) | On the busy machine, noise. In the idle runs at 2,100/s, p99 was 38, 35 and 35 ms instead of 44, 44 and 40, at equal CPU time. It needs Linux 6.12 and a raw system call, and ran neither on separate machines nor through a migration, so it stays a variant. |
+| Two threads for reads by row instead of 16 | No consistent difference at 200,000 documents on the busy machine. An idle one [showed it](scan-acceptance.md). |
 | Ask each site for k=3 instead of 10, or 25 instead of 100 | 28% and 0% less scan time, before the second requests that exact results need |
 | One probe for all identifiers of a batch | Estimated at 4 µs per exchange; not built |
 | [Gather the sparse lists of a window](../benchmarks/alternatives/hybrid_kernel/gathered-windows.patch), to save mispredicted loop ends: a query has 1,470 pairs of list and window, of 14 postings each | 0.96 to 1.01 times as fast, at 4M documents with AVX2 |
