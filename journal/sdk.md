@@ -21,6 +21,9 @@ would publish a second version. The coordinator accepts idempotency keys, so tha
 The first version also gave every write two minutes, so a mistyped URL would have hung `tenbridge load` for
 that long. Until a client has reached some server it now uses the read limit; the command fails after 4.7 s.
 
+The searches of one batch request compete for their timeout. So `search_batch` repeats them in smaller requests, with backoff, and enlarges the
+requests again while they are quick. Repetitions count against quotas, so a `refused` site causes none.
+
 ## Batch size
 
 Batches are sent one at a time, which keeps the input's order for repeated ids. 20,000 documents of 40 words

@@ -35,6 +35,13 @@ cannot consult them; and an id could be overwritten into another case between th
 filtered search would then have failed the minimum coverage. Treating the field as absent would make "not
 searched" look like "no match". So the site answers without hits and is listed in `withheld_sites`.
 
+## Segments and reads
+
+Segments are immutable and checksummed. A search first indexes any rows that are not in a segment yet, which makes it complete for every applied write.
+Builds and merges run at a low CPU priority, and a shard is merged into two or three segments once a bulk load has ended.
+The selected rows go to the vector index as a bitmap. Candidates are checked against the stored documents, best first. The index excludes nearly all
+documents that have a phrase's words in another order, and the rest of a large case.
+
 ## Build cost
 
 Text only, in microseconds per row:
