@@ -64,6 +64,7 @@ The causes of fixed bugs are in [`bugs/`](bugs/README.md).
 - [The node's side of a search](node-search-path.md)
 - [One snapshot per node state](node-snapshot.md)
 - [Identifiers in metadata, and notices from stored evidence](notices-from-evidence.md)
+- [Operation times of release 0.1.0](operation-times-0.1.0.md)
 - [Omitting frequent words from the score](omitted-terms.md)
 - [The distant profile, and the rebuilt search path on one machine](one-machine-comparison.md)
 - [Searches and clients, tried with other inputs](other-inputs-of-searches.md)

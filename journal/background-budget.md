@@ -34,3 +34,15 @@ training samples keep their round's deadline beside a backfill that has hours.
 
 `encoder_max_documents_per_s` now caps a node's backfill through the limiter of `reembed_rate_limit`. The sleeping
 encoder wrapper is gone, and stored configuration files still open.
+
+## The controller
+
+Work that passes through a node's own process shares one budget, in bytes per second: the backfill, segment copies, a learner's snapshot,
+training samples, model downloads and bulk puts. A byte counts by its cost: five times in a put, and a third in a backfill or a segment copy. Twice a second, the node compares the upper quartile of its searches' queueing
+delay with a baseline, which it measures while the budget is at its minimum of 8 MiB/s.
+
+| Searches | Budget |
+|---|---|
+| None | Unlimited |
+| Within 1.25 times the baseline plus 1 ms | Rises by a quarter |
+| Above that | Halves |

@@ -7,7 +7,7 @@ The seed is 7, and tuning used seed 1. Each row is one run. The host is shared: 
 *stolen cores* are the mean CPU capacity that the hypervisor withheld during a run.
 
 Other pages cover [one large site](../docs/performance-site.md), [separate machines](../docs/performance-consortium.md),
-[the index and its peers](earlier-index-measurements.md) and [other operations](../docs/operation-times.md).
+[the index and its peers](earlier-index-measurements.md) and [other operations](operation-times-0.1.0.md).
 
 ## Main number
 

@@ -60,3 +60,15 @@ message has only the argument above. Generations that `min_generation` or a gate
 - A gateway copied the strictest policy of an emptied site, and imposed it on a later restore. Such a copy is now ignored there.
 - A later generation of one shard confirmed a restore by an earlier release, which stopped the intact shards of generation 0. Only the
   restore's own generation confirms it now.
+
+## The rules and their reasons
+
+| Rule | Purpose |
+|---|---|
+| A replica *has lost entries* if its log is new, or ends before the position in `log.synced`. It remembers that across restarts, until it has caught up. | Tells damage from a torn write |
+| Such a replica starts a generation if a majority of the voters has lost entries, if no log has an entry of the present generation, or if `min_generation` is higher. | Any acknowledged entry may be gone |
+| A leader starts one if it lacks an entry that any gateway has seen committed. The term, the index and a random id of that term's leader identify the entry. | Rolled-back disks look intact, and use terms and indexes again |
+| The first leader, which may be a learner, needs the vote of **every node** of the site. It sends its first entry, which makes all replicas voters, only after its own fsync. | Every disk holds a term of the generation, and the longest log is kept |
+| No recovery exchange ends while a voter has entries, and a term below the generation of another member's last entry. | That disk is from before the loss. Its peers treat it as a dead node. |
+| Such a member joins the generation, as one that has lost entries, if a peer's history contains its last entry. | A volume that was mounted late equals a cut log |
+| No lease is granted until the generation has an entry. | No read precedes the closure |

@@ -40,7 +40,7 @@ beside its third run.
 So it costs about 3% of the nodes' CPU time, and a put now waits out a follower's pause of 200 ms, as a delete does. A bulk load of the `site` profile ran at 115,200
 documents/s, within the earlier 107,500 to 126,500.
 
-The log alone was measured again afterwards, once per topology ([replication.md](../docs/replication.md#figures)). A single write now costs as much as a barrier. The run with one site
+The log alone was measured again afterwards, once per topology ([below](#the-shard-log-alone-in-release-010)). A single write now costs as much as a barrier. The run with one site
 had three new terms under back-to-back pauses, and the earlier one none; we did not find out why. The earlier figures, from another day:
 
 | | 1 site | 4 sites (13 processes) on 2 cores |
@@ -92,3 +92,11 @@ A worker spent about 85 us per document over a migration.
 | Prefetch 32 ahead | Not recorded | No |
 | A tokenizer without the branch on new features | Not recorded | No |
 | Preallocated log files, for a cheaper `fdatasync` | A microbenchmark only; not recorded | No |
+
+## The shard log alone, in release 0.1.0
+
+On an AMD EPYC virtual machine that was shared with other work:
+
+| Command | Result |
+|---|---|
+| `python -m benchmarks.shard_log --seconds 15`: the log alone, in release 0.1.0, with 8 shards on 3 nodes | A write takes 6.4 ms (p99 8.2 ms). 17,100 entries of 500 bytes per second, or 211 of 1 MiB. An idle node uses 0.4% of a core. |
