@@ -53,3 +53,36 @@ The simpler designs, as loops of one query per batch on the same machine:
 
 Reading has no index. On a log of 1,000,000 records, verification took 0.5 s, a scan of 64 MiB for a request id
 0.1 s, and the first page 3 ms. On a small running site, a query by request id over seven logs took 32 ms.
+
+## Waiting, damage and size
+
+Records are written and fsynced in blocks, which concurrent requests share. A write waits for its record before it starts,
+and again for its outcome. A search waits at its gateway and at each other member's node.
+
+- They do not wait while the disk is slow: from the moment a block's write has taken 50 ms until one takes less. A gateway does not wait in the
+  last 50 ms of `timeout_ms`, nor for a search that it refuses before decoding it. A node waits at most a tenth of the remaining time.
+- `verify` counts crashes. The bytes of an
+  interrupted write are moved to a `.truncated` file at the next start. Until then, `verify` and `export` fail if they are zeros.
+- A `.digests` file lists the durable blocks of each file. If one of them is missing or zeroed, or its file is gone and was not archived, `verify` and
+  `export` report damage, also after a restart, and the intact ones are still exported. A copy of a running log can lack its newest blocks in
+  this way, so copy logs with `audit archive`. A power loss can shorten the list. In a file without one, the blocks
+  between two damaged headers are reported but not exported.
+- A lost file's `.digests` file is archived too, so the archive reports the loss.
+
+At 3,000 foreign queries a second, a site's nodes write about 58 GB a day between them if each query gets ten hits with ids of 12 bytes. A query takes 80 bytes
+and its purpose, a hit 2 bytes and its id, and a block 121 bytes. A busy process writes a block every 5 ms.
+
+## Cost
+
+With three small sites on a shared 32-core machine and a median fsync of 1.1 ms, waiting for records adds 2 to 3 ms to the p50 of one
+client's search or put. With 16 concurrent clients it adds 6 to 8 ms, which about halves their rate.
+
+Release 0.1.0, which wrote one block a second, on a 32-core AMD EPYC machine that also ran other work, with `python -m benchmarks.audit_cost`:
+
+| Audit | Cost |
+|---|---|
+| At a node, per batch, with hashing and writing | 1.1 us of CPU; 72 bytes for one query |
+| At a gateway, per search | 14 us of CPU; 238 bytes |
+| 40 sites at 3,000 queries/s, without any batching | 0.17 cores in all |
+| Verify 1,000,000 records | 0.5 s |
+| Scan 64 MiB for a request id | 0.1 s |

@@ -44,3 +44,28 @@ On a shared machine with a load average near 40, a backup of 2,000 documents too
 
 A test that changes every byte of a backup in turn found that a larger length in the last frame passed its
 checksum, because the read stopped at the end of the file. The length is now compared too.
+
+## Hazards of a restore from nothing
+
+| Hazard | Protection |
+|---|---|
+| The site serves a version that it had retired, or accepts a used version number ([P5, P6](../docs/guarantees.md)) | The plan takes the rollout record, reserved numbers and manifests from the leading coordinator. It refuses while a node of the site answers. The site [does not vote](../docs/versions.md#sites-that-lost-state) until a coordinator has repaired it. |
+| A disk from before the restore returns, with other documents under the same row numbers | The plan starts a [generation](../docs/backup.md#generations) of every shard, so that disk never votes or serves. Status names it; replace it. |
+| `install` reaches no replica of some shard | Those nodes stop serving when a restored node reaches them, which it tries four times a second. Status names them; install the backup there. |
+| Former hosts start again, and a bank still has their addresses | The rollout record names the restore, and they refuse every bank that has this record. Reopening waits for that record. |
+| The backup's model versions have another signing key | The plan refuses. Use `backup restore`. |
+| A plan is used for a second restore, which would reuse its generation | `install` refuses on a node that has run under it |
+| Vectors or term indexes of the former rows remain | `install` removes them |
+| A late retry of a write | Keys are restored with their shard: a write before the backup is still deduplicated, and a later one is applied again |
+
+Idempotency keys include the shard's number, so they deduplicate only with an unchanged shard count. Backups by commit 4c9f90c or earlier name no log position.
+
+## What happens to an earlier generation's state
+
+A shard that has lost writes assigns their log indexes and row numbers again.
+
+| From an earlier generation | What happens to it |
+|---|---|
+| A disk that returns later | It joins if the new generation continues its whole log. Otherwise it never votes or serves, and its data is not deleted. Status names it. It may hold the lost writes, so `replace` needs `--accept-data-loss` for that node, and for any that does not answer, until the other nodes prove the site open. |
+| Vectors, segments and term indexes of lost rows | A node that has kept a part of the shard restarts its process once, and discards them and its retired index. Nodes copy vectors and segments only within a generation. |
+| Revisions | All revisions of the shard jump to a number of 16 digits, beyond every earlier one. An approval of an earlier revision gets 409. |

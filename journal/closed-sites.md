@@ -34,3 +34,19 @@ sets its flag, so it is as current as the hits; a gateway that polled for the cl
 
 **Later.** [Generations](shard-generations.md) replaced the kit's loss id, the rollout record lists the initialized sites, and a
 closed site also refuses its own analysts ([bugs/restore-revives-deletes.md](bugs/restore-revives-deletes.md)).
+
+## When a site closes
+
+| The site closes when | At the latest | Suspends tokens |
+|---|---|---|
+| It is restored from nothing | Before a node starts | Yes |
+| `replace` needed `--accept-data-loss` | Before the replacement's shards serve | For shard 0 |
+| A majority of a shard's replicas, or its only one, is empty or has lost a part of its log | Before that shard serves | For shard 0 |
+| All shards have lost every copy | Before they serve. The rollout record lists the sites that have held one. | No |
+| A shard lacks a write that a gateway has seen, as after a rollback of several disks | When that gateway reaches the shard's leader | For shard 0 |
+| Shard 0 predates the last closure that the rollout record names | Before it adopts that record | Yes |
+| `backup restore` imports into a shard | Before the import starts | No |
+
+`policy reopen` sends the policy's `closure_id` as `if_closure_id`. It waits until each shard that lost data has listed its legacy chunks, so that a later delete or
+`private` flag reaches the revived ones. `tenbridge load` waits for a lost shard, because it must know every private row before it shares one.
+Gateways save a copy of the policy before they answer a change, and otherwise every second. Running nodes that do not host shard 0 hold one too.

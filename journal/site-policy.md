@@ -62,3 +62,18 @@ All tokens are one value in shard 0's state, rewritten at each change. That sets
 |---|---|---|---|
 | Under 50 | 7 ms | 11 ms, from the table above | |
 | 4,900 | 16 ms | 13 ms | 17 ms |
+
+## Details of tokens and quotas
+
+Bootstrap and named tokens are stored as hashes, the latter in shard 0's log. A repeated creation gets 409, because the secret is not stored.
+Lifetimes follow the median of the clocks of the gateway and shard 0's nodes, so one wrong clock extends none. An expired token stays listed until its name or its space is needed.
+
+ID tokens are recognised by their type, or by a `nonce`, `at_hash` or `c_hash` claim. A node that has missed a policy change fails the search,
+and another node answers. A blocked member's version probes are answered, because they keep its model versions from going backward.
+A change of `share_filters` or `default_private` is acknowledged once every shard has it.
+
+A quota is a token bucket that holds one minute's queries. Each attempt that a node admits counts, hedges included.
+Of a batch, the site answers as many searches as the bucket has room for, and refuses the others.
+Nodes report their usage to each other twice a second, so in a burst each node can admit a full bucket; the
+excess is repaid before the member is served again. Usage survives a restart, rounded up by at most a tenth of the quota.
+A node that was down or paused takes the usage from its peers. Lowering a quota keeps the used fraction.
