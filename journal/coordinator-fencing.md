@@ -50,3 +50,22 @@ uploads of weights answered 500. Only the real cluster showed this.
 | Failover: leader killed, paused, killed and wiped | 3.57 s, 3.38 s, 3.77 s (the takeover timeout is 3.5 s) |
 | First answer after SQLite was rolled back or wiped, 4 trials | 0.31 to 0.37 s |
 | Idle leader | 0.6% of a core |
+
+## Failover as implemented
+
+The leader rewrites one key every second, and a standby takes over after 3.5 s without a change. A leader
+that reaches no majority of sites for 15 s, cannot store a model, or has a write that hangs for 15 s, resigns in favour of a standby.
+So does one whose consortium file has an outdated `revision`, or [removes too many members](../docs/versions.md#changing-the-members); a reload refuses such a file.
+Between rounds, a leader also resigns if a standby reaches all the sites that it does, and more.
+
+The registry needs no backup, because the sites are its witnesses. Epochs, round numbers and version
+numbers are reserved at a majority of sites. A new leader reserves an epoch, reads a majority and repairs
+the registry before it acts or answers. A running leader does the same when its registry is wiped or
+rolled back. A leader with standbys confirms its epoch at a majority of sites before each answer, and gives 503 without one.
+
+A new leader verifies the SQLite file's checksum. It renames a damaged file to `registry.corrupt` and rebuilds the
+registry. In either store, an entry that fails to decode or to verify is logged and replaced in the same way.
+If none of its manifests verifies, the registry is another consortium's, and all its entries are replaced.
+
+If the holders of an interrupted version answer, but its download keeps failing for 3 s or takes 10 s, the next leader abandons the version
+if a majority of sites lacks it. It waits otherwise.

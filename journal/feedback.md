@@ -42,3 +42,8 @@ The head and the transformer use the same batches. Their gains were not measured
 | A round without feedback | 0.573 / 0.670 | 0.572 / 0.671 |
 | 1 round | 0.795 / 0.727 | 0.788 / 0.723 |
 | 3 rounds | 0.848 / 0.762 | 0.835 / 0.752 |
+
+## Gain with default settings
+
+On Banking77 at three banks, marking the first five hits of each training query raises the hybrid nDCG@10 of held-out queries from 0.670 to 0.727 in one round and 0.762 in three,
+or 0.752 with only the relevant marks (`python -m benchmarks.feedback DATA_DIRECTORY`, one run each). On SciFact and SQuAD, where BM25 already finds the answer, simulated feedback gained nothing.

@@ -188,3 +188,15 @@ Seed 2, 40 sites x 5,000 pairs, 8 rounds, with `benchmarks.index.dataset`; then 
 Through the 10-site cluster, Banking77's test queries score 0.772 / 0.879 / 0.888 / 0.895 after rounds 1 / 5 / 10 / 30,
 against 0.729 / 0.847 / 0.870 / 0.880 before; no round was rejected. With 40 sites and 8 absent from each round, the
 three seeds of `benchmarks.aggregation_quality` rose from 0.857-0.860 to 0.878-0.880, and the gate accepted all 90 rounds.
+
+## The coordinator's step
+
+Sites mostly change different rows of the hashed encoder's table, so the mean of n updates is about √n times
+shorter than each. The coordinator turns the mean into the step as follows, and keeps no optimiser state. A
+transformer's step is the mean itself.
+
+| Order | Rule | Purpose |
+|---|---|---|
+| 1 | Each row is multiplied by up to √n, until its norm is 0.2. An untrained row has norm 1. | Many sites learn as fast as few. |
+| 2 | Each row is clipped to norm 0.35, and the whole step to norm 32. | No set of updates moves the model further in one round. |
+| 3 | No row of the table grows beyond norm 1.2. | Names and numbers that no site trained on keep their weight. |

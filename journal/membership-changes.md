@@ -31,3 +31,13 @@ that new sites with no history cannot outvote the others. A site joins only once
 - If a removal takes `overlap` to 0, removed sites alone could serve a stale gateway. They must be shut down.
 - An activation that only a lost registry and an unreachable site know of carries the old quorum. A
   membership change in that window is not covered, and the simulation does not combine the two faults.
+
+## Quorums during a change
+
+[deployment.md](../docs/deployment.md#a-bank-joins) has the steps. When the coordinators reload, the leader changes the record
+one site at a time. A removed site leaves at once. A new site joins when it has built the active version
+and stores all versions. Until the next cutover, the retirement quorum is enlarged so that it also blocks
+gateways that still use the earlier membership. Searches keep the earlier number of confirmations, plus one per added
+site, until a majority of sites holds the changed record and the leader has ruled out an activation in a lost registry.
+That takes seconds if as many sites as confirm a search report no fence of a newer version. Otherwise it lasts until the
+newest model at the time of the change is active.

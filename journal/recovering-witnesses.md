@@ -61,3 +61,26 @@ The faster simulator of the I/O-free logic has its own model of a leader, so los
 
 If the registry and every disk of a majority are emptied, gateways included, nothing distinguishes those sites from a new consortium, which must start with a majority.
 `test_emptied_majority_whose_gateways_are_empty_too_reuses_no_number` is an expected failure.
+
+## Recovery as implemented
+
+Two majorities always share a site, but that site must remember its promises. So a site whose shard 0 has
+[lost writes or was restored from nothing](../docs/backup.md#reopen-the-site) is *recovering*. It stores what it is sent, but counts toward no majority,
+confirms no search's version, and cannot be reopened. Neither does an empty site count if a record lists it as initialized, nor a restarted one
+until a gateway or a serving peer has checked its log. A site that has never started is not recovering.
+
+The leader sends a recovering site the record, the used numbers, every version and its weights. It then confirms at a majority of intact sites that
+no newer leader or activation exists, and the site votes again. Meanwhile the site appears in the `blockers` of `GET /v1/status`.
+
+| Intact sites that answer | Running leader | New leader |
+|---|---|---|
+| A majority | Repairs the others | Takes over, and repairs the others |
+| Fewer, and a site is absent | Commits and repairs nothing. `blockers` names the absent sites. | Waits. Its 503, which `tenbridge status --coordinator` prints, names them. |
+| Fewer, and every site answers | Repairs them if it has no standby, and has activated the newest model that it inherited. Otherwise it ends its term. | Full recovery |
+
+A takeover without an intact majority reads every configured site. So does one that finds a record whose active version no site of the majority holds. It then:
+
+1. Lists every version whose manifest a site or the registry holds, other than the abandoned ones. It abandons all other earlier numbers.
+2. Publishes one rollback, to the newest version with weights that is at most the highest active version of any record. If there is none, it takes a later one, or else the untrained model.
+3. Numbers it `max(highest + 1, Unix milliseconds)`, which exceeds any lost version that a gateway remembers. The coordinator's clock must not be behind the previous full recovery.
+4. Activates it without waiting for builds, so that no older version serves again. Sites that have an index of the same weights keep it; the others are missing until they have built it.

@@ -157,3 +157,29 @@ The probes look better only because they have 128 short texts. Identifier hits c
 | **Compare with the origin under the default ranking, and with the base densely** | Chosen. All twelve rounds pass. The largest fall in one round was 15%, against the limit of 20%. |
 
 With `lexical_weight=0` the default ranking is dense, so such a consortium keeps the former limit.
+
+## The gate as implemented
+
+Each contributor measures the mean reciprocal rank (MRR) of the candidate and of the *reference*, the best version so far, on two tasks:
+
+- **Held-out pairs.** A hash of the text keeps 1 in 16 documents out of training, and with them 1 in 16 queries. A site with
+  pairs for fewer than ten documents holds out none. Up to 512 queries search their documents and 1,024 others.
+  Weights that release 0.1.0 has trained keep its rule in all later rounds, because they have seen the other pairs: it holds out 1 in 16
+  queries, but not their documents. The gate then cannot see a decline on untrained documents.
+  An upload always gets the rule by documents, so return to such weights with a rollback.
+- **Identifier probes.** Up to 128 of the site's documents get an invented account number, which is the query.
+  Training lowers their dense score a little in every round, which [affects neither](release-gate.md#identifier-probes-at-40-sites) the default ranking nor identifier matches.
+
+The coordinator pools the sums. It rejects a candidate that is non-finite, or whose MRR in any row is below the reference's by more
+than the tolerance plus three standard errors. The tolerance is a share of the reference's MRR, or of 0.2 if that is more.
+
+| Name in `evaluation` | Task and ranking | Tolerance for `release_gate_tolerance` = t | By default |
+|---|---|---|---|
+| `held_out` | Held-out pairs, default ranking | t² | 1% |
+| `geometric_held_out` | The same as a geometric mean, which also shows changes below the first ranks. It needs 100 queries. | t² | 1% |
+| `dense_held_out` | Held-out pairs, dense ranking | t | 10% |
+| `identifier` | Identifier probes, dense ranking, against the round's base instead of the reference | 2t | 20% |
+| `origin_identifier` | Identifier probes, default ranking, against version 1, or the upload from which the weights descend, also after a rollback. It applies if `identifier` fell at all, and those weights still exist. | 2t | 20% |
+
+A candidate becomes the reference unless either mean of the default ranking is lower. So does every uploaded model and rollback,
+and the newest released version if a restore has lost the reference's weights. A round fails if the sites that may hold the reference or origin stay silent for 10 s and are half or more.

@@ -61,3 +61,51 @@ A node grew by 0.12 MiB per round. Shard 0's control value held every manifest a
 entry, so RocksDB's write buffer grew quadratically. After a year, each such entry would have encoded 1,460
 manifests in the event loop. Each manifest now has its own key. From round 10 to round 50, nine nodes grew by 0.0 to
 0.9 MiB, against about 5 before.
+
+## Round times, quality and simulation
+
+Round times of release 0.1.0, which had no separate sum of term statistics and no vocabulary:
+Banking77 and the default encoder (65,536 x 128), with one node per site. All processes shared six cores of a 32-core
+AMD EPYC machine whose load average was 34 to 46. On so busy a machine, rounds
+[slow themselves down](../docs/architecture.md#background-work). Each site uploads 19 MB per round; above 64 sites, 36 MB.
+
+| Sites | First round, which starts the workers | Later rounds |
+|---|---|---|
+| 3 | 6.2 s | 1.6, 1.6, 2.0 and 5.3 s |
+| 40 | 22.7 s | 18.7 and 16.2 s |
+| 40, of which 8 freeze in `mask` and are awaited for 10 s | 28.9 s | 23.1 and 20.7 s |
+
+```sh
+tenbridge cluster up --directory /tmp/rounds --sites 40 --shards 1 --replicas 1 --nodes-per-site 1
+python -m benchmarks.round_duration /tmp/rounds BEIR_DIRECTORY --dropouts 8
+tenbridge cluster down --directory /tmp/rounds
+```
+
+nDCG@10 on Banking77 after 30 rounds over 40 sites, with 8 random sites absent from each round and no vocabulary:
+
+| Aggregation | Seed 0 | Seed 1 | Seed 2 |
+|---|---|---|---|
+| Unquantized updates | 0.8800 | 0.8804 | 0.8794 |
+| 16-bit quantization, as masking requires | 0.8800 | 0.8804 | 0.8794 |
+| The default: also identifier removal and held-out pairs | 0.8769 | 0.8772 | 0.8719 |
+
+```sh
+python -m benchmarks.aggregation_quality BEIR_DIRECTORY --seed 0
+```
+
+Test nDCG@10 of the default ranking, with the default encoder over four sites in one process (`python -m benchmarks.release_gate BEIR_DIRECTORY`):
+
+| Data | Version 1 | Round 1 | Best | Newest released after ten rounds | Rejected rounds |
+|---|---|---|---|---|---|
+| Banking77 | 0.624 | 0.735 | 0.811 | 0.811 | 0 |
+| SciFact | 0.589 | 0.691 | 0.691 | 0.689 | 0 |
+| SQuAD | 0.862 | 0.898 | 0.898 | 0.896 | 0 |
+| Banking77, random pairs after round 3 (`--harm-after 3`) | 0.624 | 0.735 | 0.780 | 0.771 | 4 |
+| The same without the gate (`--tolerance 1`) | 0.624 | 0.735 | 0.780 | 0.682 | 0 |
+
+The gate does not see a decline on topics without pairs: with `lexical_weight=1`, SQuAD falls from 0.847 to 0.822 and no round is rejected.
+
+`python -m tests.simulation.round_simulation 0 SEED_COUNT` runs both sums under seeded loss, delay,
+duplication, pauses and crashes. It checks that each update counts once, that every round ends in time, that no sum
+of too few sites is unmasked, and that no site reveals both kinds of share for a peer.
+3,000 seeds showed no violation.

@@ -113,3 +113,33 @@ row. Identifier removal and the held-out split were not measured separately.
 100,000 seeds, with 1 to 7 sites and real cryptography, showed no violation. 44,659 rounds produced a verified
 aggregate. The others failed in time, 45,276 of them in the train phase, since many seeds have timeouts shorter
 than the training. The checks catch a sum without deduplication and a round without deadlines.
+
+## The round as implemented
+
+The weight updates and the statistics are separate secure sums. They pass through the phases together, but each has its own
+participants, threshold, keys and survivor list. A sum with too few sites is never unmasked, and the round commits the other.
+If too few of the sites that trained remain to evaluate, the statistics are evaluated and committed alone. A pretrained model trains
+and is evaluated in a process of its own, which ends with the round.
+
+The coordinator calls one node per site and polls until the step has a result. Every step is idempotent.
+In a consortium with a [vocabulary](../docs/vocabulary.md#the-protocol), its sum comes first. The phases below then share the remaining time, and keep each site's node in `train` too.
+
+| Phase | The site | Deadline |
+|---|---|---|
+| `train` | Samples up to 16,384 pairs of each kind and 2,048 documents, removes identifiers, counts terms, trains and clips. It signs fresh public keys, or an abstention. | 50% |
+| `share` | Verifies all participants, and sends each an encrypted [Shamir share](../docs/security.md#cryptography) of its two seeds. | 56% |
+| `mask` | Masks its update and its term counts. The coordinator downloads them and adds them to the sums. | 72% |
+| `confirm` | Signs the list of survivors: the sites whose update is in the sum. | 76% |
+| `unmask` | Verifies that as many sites as the threshold signed the same list, and reveals one share per peer. | 80% |
+| `evaluate` | Downloads the candidate, compares it with the best version, and reports sums. | 93% |
+
+Deadlines are shares of the first nine tenths of `round_timeout_s`, counted from the start of the round; the last
+tenth is for publishing. A site is dropped from the round when it misses a deadline, when a step fails twice, or
+when it is silent for 10 s (or a quarter of the round's time, if that is shorter). A step that fails because a process is unavailable to the node, as in a
+download, is repeated for that time instead, and tried at least four times. In `train` and `evaluate`,
+another of its nodes can take over. A second one also runs the step once a third of the phase has passed, or a write to the first one's disk has
+taken 15 s. In the other phases, a restart of the node is a dropout, because the secrets exist only
+in its memory. A site that drops out after `mask` still counts as a contributor.
+
+If the loss of such a node, or its failed step, fails both sums while a node of its site answers, the round starts again at `train`, with new secrets and
+the remaining time. It makes at most four attempts, and none after a sum has passed `unmask`.
