@@ -44,3 +44,16 @@ After all runs the site held exactly the expected 920,100 documents.
 Two sample files were rewritten in 121 ways, as spreadsheets and people save them. None was silently misread. The
 first version rejected `1.5000E+04`, full-width digits and `n/a` in number columns, and was silent about an empty
 export; these are fixed. `15,000` and `15.000` stay rejected until `--decimal-separator` is given.
+
+## Rates of 0.2.0
+
+Three runs each of [`benchmarks.load_rate`](../docs/benchmarks.md#loads): CSV into an empty site with 3 nodes, 4 shards and the hashed encoder, start-up included.
+All processes ran on one otherwise idle 32-core AMD EPYC virtual machine, alternately with commit c6df0b5.
+
+| Rows | Size | Seconds | Documents/s | Peak memory of `load` | Documents/s of c6df0b5 |
+|---|---|---|---|---|---|
+| 540 bytes | 600 MB | 85 to 96 | 11,500 to 13,000 | 141 MiB | 5,000 to 5,300 |
+| 10 kB, split at 2,000 | 400 MB | 36 to 46 | 5,000 to 6,400 | 149 MiB | 3,400 to 4,200 |
+
+On a busy machine with one node, the short rows peaked at 127, 144 and 148 MiB for 100, 300 and 900 MB. The largest loaded at 10,000 to 13,100 documents/s, and at 5,600 to 6,300 with c6df0b5.
+No site has received 10 GB: into a server that only acknowledges, that much of the long rows took 745 s and 169 MiB, in one run.

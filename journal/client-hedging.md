@@ -20,6 +20,15 @@ Not built:
   paused gateway. Each attempt gets a daemon thread instead. The first needs one too, because the caller must be able to
   return while it blocks. A client with one URL starts no thread.
 
+## The rule
+
+With several URLs, `search` is *hedged*: if a gateway takes longer than 95% of the client's last 100 searches, and 1.5 times their median
+(at least 25 ms; 0.5 s for the first search), the next gateway is asked too, and the first answer is returned. Later searches go to that gateway,
+unless it has been silent since it was late itself; other calls follow once it has answered.
+A client hedges at most one search in ten, after a burst of ten. Both requests are audited and count against quotas.
+`AsyncClient` closes the slower request's connection; `Client` lets it finish in a background thread. Exact searches and
+`search_batch` are not hedged.
+
 ## Leaving a slow gateway
 
 At 400M documents, most of the slowest 1% of the searches waited for their own gateway, and the driver had only one. It now uses the SDK's `ServerOrder` and `SearchHedger`. That showed three faults of a busy client:
