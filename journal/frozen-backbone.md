@@ -71,3 +71,35 @@ to 0.799 and on SQuAD from 0.916 to 0.925, and changed MiniLM's by 0.002 at most
 
 Every version's file repeats the backbone. Storing it once would save 46 MB per version, but `load_encoder`, backups and the witnesses rely on one
 self-contained file.
+
+## The head as implemented
+
+A vector is the normalised product of the features and the head, which has 256 columns and serves queries and documents.
+
+| | |
+|---|---|
+| Initial value | The principal directions of the features of 3,000 strings of random tokens, so it holds no site's data. The first direction is scaled down to the second's magnitude. |
+| Training text | [Redacted](../docs/training.md) text only, on which the backbone runs again. Stored features come from unredacted text, and training never reads them. |
+| A site's round | One epoch of SGD over random pairs with up to 3 million characters: batch 32, rate 0.3, temperature 0.1, 64 further negatives per batch, known positives masked. The update is clipped to L2 norm 10. |
+| The step | The mean of the updates, and then 5% of the way back to the initial head |
+
+Every version's file holds the backbone too: 47 MB for MiniLM.
+
+## Quality of two backbones
+
+nDCG@10 as **hybrid (dense)** at the default lexical weight of 1. These are single runs of exact search, with ten sites whose updates were
+averaged in one process, without redaction or the release gate. The training parameters were chosen on these same queries. BM25 is bm25s with
+stemming and stop words.
+
+| | Banking77 | SQuAD | SciFact |
+|---|---:|---:|---:|
+| BM25 | 0.664 | 0.880 | 0.686 |
+| `all-MiniLM-L6-v2`, term statistics only | 0.843 (0.852) | 0.909 (0.770) | 0.734 (0.653) |
+| After ten rounds with pairs | 0.870 (0.883) | 0.904 (0.754) | 0.731 (0.654) |
+| `e5-small-v2`, term statistics only | 0.799 (0.782) | 0.925 (0.851) | 0.722 (0.646) |
+| After ten rounds with pairs | 0.858 (0.870) | 0.924 (0.802) | 0.727 (0.656) |
+
+Through a running cluster of three sites with default settings, MiniLM's hybrid ranking gives 0.876 on Banking77 after ten rounds, 0.902 on SQuAD
+after three, and 0.730 on SciFact after one: 1.32, 1.02 and 1.06 times BM25.
+
+Rounds help where the pairs cover the topics that are searched, as in Banking77. The other two sets test other topics than they train on.

@@ -49,3 +49,50 @@ because it builds the table of character classes.
 At this speed a small test site re-embeds in a moment, which hides every problem of a long migration.
 `encoder_max_documents_per_s` makes `encode_documents` sleep. It imitates a slow encoder's delay and
 backpressure, not its CPU use. It has no other purpose, so it is off by default.
+
+## The encoder as implemented
+
+A text's vector is the normalised sum of one table row per feature, weighted by
+(1 + ln frequency) x IDF x the weight of the feature's type.
+
+| Feature | Weight |
+|---|---|
+| Word | 1 |
+| Two adjacent words | 0.5 |
+| Three adjacent characters of a word | 0.5 |
+
+- Text is NFKC-normalised and case-folded. Accents and combining marks are kept; punctuation, symbols and emoji
+  separate words.
+- In Chinese, Japanese, Thai, Lao, Tibetan, Myanmar and Khmer, each character counts as a word.
+- Text without features gives one fixed unit vector.
+- A text's vector does not depend on its batch.
+- Version 1 has uniform IDF. Each round adds the sites' document frequencies to 0.9 times the earlier ones.
+
+In a round, a site runs one epoch of SGD over its pairs (batch 32, rate 20, in-batch softmax at temperature 0.2
+with one constant negative of score 0.8, known positives masked) and clips its update to L2 norm 100. The
+coordinator computes [the step](../docs/training.md#the-step) from the mean of the updates. Training makes topic words
+outweigh a lone number in a long document, so look up identifiers by exact terms.
+
+## Dense quality by round in release 0.1.0
+
+```sh
+python -m benchmarks.quality BEIR_DIRECTORY
+```
+
+The command starts a 10-site cluster and splits the documents over sites of uneven size, skewed by
+`metadata.group` where present. It pairs each training query with up to four relevant documents of one site, runs
+30 rounds and searches through the gateways. `--offline` averages in one process instead, `--pretrained NAME`
+starts from a transformer, and `--help` lists the rest. The default run needs about 6 GB of disk.
+
+nDCG@10 of dense ranking in release 0.1.0 on [Banking77](https://github.com/PolyAI-LDN/task-specific-datasets) (Casanueva et al., PolyAI, CC BY 4.0),
+converted to 5,999 documents and 3,079 test queries, where relevant means "same intent":
+
+| Round | Hashed, 10 sites, cluster | Hashed, largest site alone | `all-MiniLM-L6-v2`, pretrained | BM25 |
+|---:|---:|---:|---:|---:|
+| 0 | 0.546 | 0.546 | 0.851 | 0.622 |
+| 1 | 0.772 | 0.722 | | |
+| 5 | 0.879 | 0.778 | | |
+| 10 | 0.888 | 0.773 | | |
+| 30 | 0.895 | 0.757 | | |
+
+BM25 uses no stemming or stop words. With today's [vocabulary](../docs/vocabulary.md), the cluster gives 0.770, 0.870 and 0.881 after 1, 5 and 10 rounds (one run, `--shards 1`).

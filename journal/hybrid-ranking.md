@@ -44,3 +44,22 @@ byte of IDF per counter, 512 KiB in all, and counters below the threshold are in
 
 The flag for capital letters is the top bit of a character's source index. `fold_text` copied those indexes unmasked, so training
 redaction kept identifiers with capitals. The redaction tests showed it; they must run after any change to `words.c`.
+
+## Scored terms as implemented
+
+Text is [folded and split](../docs/filters.md) as for required terms. English stop words are dropped.
+
+| Term | In a document | In a query | Weight |
+|---|---|---|---|
+| Stem | Every word. English suffixes are removed, and `$73,710.00` equals `73710`. | The 16 with the highest IDF times the square root of their count | IDF |
+| Exact form | Every word that differs from its stem | If the form is rare | 2 x IDF / n²; for a word that is its own stem, the stem gets this too |
+| Four fuzzy terms: three pairs of a prefix and a suffix, and the unordered consonants | Capitalised words of 4 to 24 letters | Any rare word of that length | 0.2 x IDF x min(1, 4 / n); for the pairs of a word of nine or more letters, 0.33 x IDF x min(1, 3 / n) |
+
+n is the number of the query's stems. Forms and fuzzy terms fill what remains of the 16, so a long query matches no
+misspelling. Nor does a name that the document writes in lower case, or in a script without letter case. Word order
+has no effect on BM25; use a [phrase](../docs/filters.md) to require it.
+
+A version from a round omits any term with under a tenth of the highest IDF of the query's stems, such as "account" beside an account number.
+For n above 3, rare stems do not count, because they may match nothing. An omitted word is not in `matched_terms`, and the other weights do not change. Versions that c6df0b5 stored omit none.
+
+BM25 has k1 = 1.5 and b = 0.75. Frequencies above 5 and lengths above 6 are rounded to fixed levels.

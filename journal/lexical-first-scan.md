@@ -163,3 +163,34 @@ The first three are patches in [`benchmarks/alternatives/hybrid_kernel`](../benc
 **Wrong guesses.** The stalls in branch-free compaction looked like disabled store bypass; a microbenchmark showed none. Larger windows were meant
 to save mispredictions for sparse lists, and did in a tight loop, but a running node finds the tables cold. The per-call parsing of term segments, the suspect
 at small sites, is 1.5% of a search. A site of 100,000 documents takes 0.13 ms, against 0.43.
+
+## Candidates as implemented
+
+Every returned score is exact. A node scores the documents whose BM25 could lift them to the k-th score with the highest possible
+inner product. It searches the [vector index](../docs/index.md) only if a document without scored terms could be a hit, or to lower that bound when
+candidates are many.
+
+`recall_target` governs both rankings. A hybrid search spends up to half of the allowed misses on a [partial vector search](lexical-first-scan.md),
+unless it is `exact`.
+
+A replica that is [rebuilding its term index](../docs/filters.md#the-term-index) leaves hybrid searches to its peers. Dense
+searches do not need that index.
+
+## Recall and CPU time by kind of query
+
+`python -m benchmarks.index.hybrid_recall` (see its `--help`) compares searches with `exact=true` at one node of 1.5M documents, each of three
+random sentences from the data sets above. Each cell is one run of 50 queries, with the hashed encoder after
+one round without pairs, on a busy AMD EPYC (Zen 5) virtual machine. Unless a row says otherwise, k is 10.
+
+| Recall / node CPU ms | Banking77 | SQuAD | SciFact | Frequent words |
+|---|---|---|---|---|
+| k=1 | 1.000 / 0.6 | 1.000 / 0.2 | 1.000 / 1.2 | 1.000 / 0.4 |
+| k=10 | 1.000 / 1.0 | 1.000 / 1.0 | 1.000 / 1.8 | 0.998 / 0.6 |
+| k=100 | 1.000 / 2.8 | 1.000 / 2.6 | 1.000 / 3.8 | 0.999 / 2.2 |
+| k=1000 | 1.000 / 21 | 1.000 / 20 | 0.999 / 31 | 1.000 / 18 |
+| frequent term | 1.000 / 1.0 | 1.000 / 1.2 | 1.000 / 2.6 | 0.998 / 1.2 |
+| filter, 50% | 1.000 / 1.4 | 1.000 / 1.6 | 1.000 / 2.4 | 1.000 / 1.4 |
+| group_by | 1.000 / 3.4 | 1.000 / 3.0 | 1.000 / 3.6 | 0.998 / 3.8 |
+
+Without term statistics, recall is at least 0.998, and k=10 takes 0.8 to 2.8 ms. `python -m benchmarks.index.scan` measures the scan alone.
+[filters.md](../docs/filters.md#measurements) has the size of the term index.

@@ -334,3 +334,61 @@ Release 0.1.0 had 0.772, 0.879 and 0.888, so the cluster agrees with the simulat
 `python -m tests.faults run DIR --seed 1 --duration 90 --sites 10 --shards 1 --nodes-per-site 3 --writers 1 --searchers 1 --unprivileged --min-cutovers 1` committed five
 of six rounds under 15 faults, with no violation. The three-site run of `tests/faults/test_short_run.py`, which has no vocabulary, failed once in the check of search deadlines,
 at a load average of about 60 on 32 cores. Its other checks passed, and it was not repeated.
+
+## The vocabulary as implemented
+
+Of the pairs of capitalised words that only one of ten sites holds in SQuAD,
+  15% lose both words, 41% lose one, and 45% pass. Larger samples hold more words, so expect more to pass.
+
+The vocabulary is a third secure sum, with the [phases and thresholds](../docs/training.md#phases) of the other two. It runs before them, its deadlines are
+half of theirs, and `GET /v1/rounds/{round}` shows it as the one phase `vocabulary`.
+
+1. A site takes the round's sample, removes identifiers, and selects the 16,384 words that occur in the most of its documents and queries.
+   Words are the hashed encoder's tokens, whatever their letter case.
+2. With their encrypted shares, the sites exchange parts of a hash key. It is new in every round, and the coordinator does not learn it.
+3. Each site sets 8 cells per word in a Bloom filter of 2^18 cells per member, and masks it. The upload is 2.6 MB with 10 members and 10.5 MB with 40.
+4. The coordinator sends every site one bit per cell: whether three sites set it. A word is in the vocabulary if all its cells are.
+   Collisions admit a word of one site with a probability of at most 1 in 65,536 per round.
+
+| Event | Result |
+|---|---|
+| A site has opted out, or has no shared documents | It abstains from all three sums. |
+| Too few sites remain for the vocabulary | The round fails with `the vocabulary was not summed`, and publishes nothing. |
+| A site drops out of the vocabulary | It is absent from the whole round. |
+| The node that holds the key fails in `train` | The site drops out. Another node can take over only in the vocabulary's first step and in `evaluate`. |
+| No training pair has a word left on both sides | The site abstains from the weights, with `no pairs with shared words`. |
+
+The [release gate](../docs/training.md#release-gate) evaluates text with all its words.
+
+## Exposure and quality with default settings
+
+`python -m benchmarks.name_exposure BEIR_DIRECTORY quality --sites 10 --seed 0`, or `exposure`, runs rounds in one process. Its `summary` module
+tabulates the output. Each figure is the mean of seeds 0 to 2, on the [data sets of ranking](../docs/ranking.md#quality), split over sites of uneven size and topic.
+
+### Exposure
+
+Invented names are planted at the largest of ten sites, and tested among 2,000 absent ones. The tester knows a model of the same samples without the
+names. A cell has the AUC, and the true-positive rate at 1% false positives, of the best of 14 tests over the three data sets. Guessing gives about 0.5 and 0.01.
+
+| The name's documents | 1 | 10 | 600, or all of a smaller site |
+|---|---|---|---|
+| No vocabulary, with or without pairs | 0.95 / 0.89 | 1.00 / 1.00 | 1.00 / 1.00 |
+| Vocabulary, without pairs | 0.52 / 0.02 | 0.51 / 0.02 | 0.56 / 0.03 |
+| Vocabulary, with pairs | 0.53 / 0.02 | 0.51 / 0.02 | 0.57 / 0.03 |
+| The same, but three other sites hold each word once (`--shared-words`) | 0.95 / 0.90 | 1.00 / 1.00 | 1.00 / 1.00 |
+
+### Quality
+
+The vocabulary's change of nDCG@10 after ten rounds with pairs, in the default ranking and, in brackets, in dense ranking:
+
+| Sites | Banking77 | SciFact | SQuAD |
+|---|---|---|---|
+| 3 | -0.043 (-0.096) | -0.003 (+0.014) | -0.047 (-0.045) |
+| 5 | -0.010 (-0.015) | -0.001 (+0.012) | -0.008 (-0.021) |
+| 7 | -0.006 (-0.011) | -0.002 (+0.009) | -0.003 (-0.021) |
+| 10 | -0.005 (-0.009) | -0.004 (+0.017) | -0.002 (-0.014) |
+| 40 | -0.002 (-0.005) | -0.002 (+0.006) | -0.002 (-0.012) |
+| 10, frozen `all-MiniLM-L6-v2` (`--model FILE`) | -0.001 (-0.001) | | -0.005 (-0.003) |
+
+A name of one document is in the top 10 as often as without a vocabulary. With one edit and ten sites, the rate falls by up to 0.021 with the hashed
+encoder, and by up to 0.045 with the frozen one.

@@ -143,3 +143,17 @@ in its memory. A site that drops out after `mask` still counts as a contributor.
 
 If the loss of such a node, or its failed step, fails both sums while a node of its site answers, the round starts again at `train`, with new secrets and
 the remaining time. It makes at most four attempts, and none after a sum has passed `unmask`.
+
+## Parameters of the secret sharing
+
+| Property | Value |
+|---|---|
+| Secret | A 128-bit seed, new in every round |
+| Field | Integers modulo the prime 2^130 - 5 |
+| Coefficients | Uniform over the field, from the operating system's generator (`secrets`) |
+| Evaluation points | 1 to n, by the sorted names of the round's participants. No message carries a point, so none can be zero or repeated. |
+| Share | 17 bytes, big-endian, encrypted for its holder with AES-GCM |
+| Threshold | Over two thirds of the members that have not abstained. Each site refuses a lower one. |
+| Wrong shares | The coordinator checks every recovered seed against its owner's signed digest or public key, and fails the round on a mismatch. It cannot tell which site sent the wrong share. |
+
+Key agreement uses X25519, and masks use AES-128-CTR. Sites sign their statements with their node certificates.

@@ -99,3 +99,22 @@ A load that is running when the first transformer arrives can still fail with it
 No GPU was available, despite repeated attempts to get one, on several days. The CUDA path and its group size of 64 are untested.
 `benchmarks/transformer_devices.py` would time both devices and compare their vectors and updates. It has run only without a
 GPU, on 100 texts and 32 pairs, where its two children gave identical results.
+
+## A switch from the hashed encoder in release 0.1.0
+
+The 3,079 test queries of Banking77 (Casanueva et al., PolyAI, CC BY 4.0), through a running cluster of 3 sites with 2 shards each and 3,191 training pairs, of which the
+largest site has 1,979. All processes ran on the CPUs of one 32-core AMD EPYC machine under other load.
+
+| Command | Time | Active model afterwards | nDCG@10 |
+|---|---:|---|---:|
+| | | Hashed, untrained; 128 dimensions | 0.545 |
+| `publish --pretrained sentence-transformers/all-MiniLM-L6-v2 --wait` | 61 s | Transformer; 384 dimensions | 0.851 |
+| `round --wait` | 202 s | Fine-tuned; it passed the release gate | 0.867 |
+
+In the round, the gate's held-out MRR rose from 0.218 to 0.230, and its identifier MRR fell from 0.367 to 0.335.
+
+In five further cutovers from the hashed encoder, with whole clusters on two cores, none of 7,553 searches without
+retries failed, and the slowest took 238 ms.
+
+These are single runs on texts of about 12 words whose intents all occur in training, so expect smaller gains on long
+case files.

@@ -44,3 +44,14 @@ price of a counter per member and document in every search; a quota bounds the s
 ## Decision
 
 None is turned on. Private documents, quotas per member and blocks remain the controls, and docs/security.md states the risk.
+
+## Countermeasures in brief
+
+These countermeasures are
+not used, because `python -m benchmarks.vector_recovery` finds on 100,000 synthetic vectors that none helps at ordinary load:
+
+| Countermeasure | Result |
+|---|---|
+| Scores rounded to 0.01 | 128 queries still give the vector with cosine 0.9995, and the recall@10 of a merge by such scores is 0.92. Rounded to 0.1: 0.95 and 0.47. |
+| A quota per user | One that admits a batch client's 3,000 queries/s admits 128 queries in 43 ms. The asking member also chooses the pseudonyms. |
+| An alert when one document is returned to one member 64 times in a minute | One minute of 3,000 ordinary queries/s raises 112 alerts, and 64 chosen queries already give cosine 0.71. |
