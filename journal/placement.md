@@ -56,3 +56,35 @@ the databases, 4 to 6 s for vectors, and 3 s for terms and segments. The copies 
 |---|---|---|
 | Seed 11, 120 s, 6 nodes per site | 35, 36 | The starved erasure, and 57 violations of search deadlines at an overloaded machine. It was not repeated. |
 | Seed 12, 150 s, 5 nodes per site, half the clients; with empty, old and full disks | 57, 33 | No violation, through 9 cutovers |
+
+## How a replica moves
+
+Shard 0's log holds the *placement*, and its leader plans each step from the nodes' reports.
+
+1. The new node restarts itself with the shard, and copies it as a learner. It copies vectors and segments and indexes the terms within the [background budget](../docs/architecture.md), and embeds nothing.
+2. Once it has all indexes, it replaces one voter, through the [shard's own log](../docs/replication.md).
+3. Once all target nodes serve the shard, the former node restarts without it.
+4. That node deletes the files, after the shard's leader has confirmed that it is no replica.
+
+A node restarts only while the other two replicas of its shards serve, and not while it trains or exports a backup, or during a requested erasure. A rolling restart waits for the moves.
+A wrong or outdated placement loses nothing, because steps 2 and 4 are decided by the shard's log.
+
+Gateways and coordinators ask each site for its placement every 5 s, and their own site every second. They store it in `site-placements`.
+An outdated route costs a retry. A site thus chooses addresses to which other members open TLS connections. Only its own certificates are accepted there.
+
+## Moves on an idle machine
+
+`python -m benchmarks.moves DIR 6 12 3 --documents 4266667 --jobs 12` moves a site that gets 40 puts/s, without retries, while another site sends 300 searches/s.
+One run per commit, with all nodes on one idle 32-core machine and one disk. No put failed.
+
+| Documents, commit | Move | Duration | Failed searches | Search p99 | Put p99 |
+|---|---|---|---|---|---|
+| 4M, 9a4af20 with the thread limits of 9e9cdad | None | | 0 of 2,980 | 26 ms | 18 ms |
+| | 3 to 6 nodes | 54 s | 0 of 17,024 | 63 ms | 79 ms |
+| | 6 to 12 | 49 s | 0 of 15,660 | 105 ms | 214 ms |
+| | 12 to 3 | 82 s | 0 of 24,950 | 109 ms | 261 ms |
+| 5M, 13eb56e | To a spare, after `repair_delay_s` | 77 s | 0 of 28,755 | 40 ms | 54 ms |
+| | 3 to 6 | 93 s | **490 of 29,050** | 918 ms | 1,520 ms |
+
+The spare copied 3.8 GB and stored 6.0 GB, which takes 3 s at 10 Gbit/s and 4.6 s on that disk. The databases took 30 s, and the term index 46 s more.
+After a move, the nodes rebuild their segments at idle priority.
