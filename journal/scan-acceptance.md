@@ -92,7 +92,8 @@ The loop queues behind all of them, and on a virtual machine each hand-off must 
 | Four native threads too, so that a busy node divides fewer scans by shards | 0, with a p99 of 981 ms | 19% |
 | A switch interval of 5 ms instead of 0.5 | | 72% |
 
-We kept the Python limits and the fourth row's rule for dividing, but one native thread per core: four would cap a large node's scans. **That combination was not measured,** and none of the variants ends the convoy.
+We kept the Python limits and the fourth row's rule for dividing, but one native thread per core: four would cap a large node's scans. At 2M documents (commit b0820fbc), that combination missed no query, at a p50 / p99 of
+16 / 254 ms for 1,000 queries/s, 23 / 351 for 1,500 and 54 / 406 for 2,000. Four native threads were no better: 32 / 255 and 82 / 528. **So the collapse is gone at that size, but the tail remains unexplained,** with over half of the cores idle.
 The next step is to read documents and to search identifiers in the native threads, so that a short search needs no Python thread.
 
 **Wrong guesses.** On the development machine four gateways saturated first, and documents on disk doubled the misses. Both are limits too, but neither was the ceiling.
