@@ -73,3 +73,23 @@ We suspected the restart, or an overloaded state that sustains itself, and teste
 
 That leaves a shortage of CPU as the likely cause. The host is shared, and 2.7 stolen cores raised the servers' own CPU time by 15% in one of these runs. The failed run recorded no steal time, so
 this is not proven. No shedding could meet the recovery rule in such a run, because it requires the whole base rate within 100 ms.
+
+## The admission controller
+
+A search is admitted before its query, terms and filter are parsed. For admission, a query above 2,048 characters counts as long,
+and identifiers do not count.
+
+Nodes report how long each batch waited for their event loop and scan threads, also between time slices. When that delay, plus the
+wait for the gateway's event loop and encoder, stays
+above 50 ms for 250 ms, the gateway lowers its concurrency limit until the queue is gone, and answers 429 beyond it. For exact
+searches these times are 3 s and 15 s. Latency alone refuses nothing, and neither does a queue at a site that the minimum
+coverage can do without, or the queue of a single burst, such as one batch request at an idle gateway.
+A required site's refusal of a long search with at least the default timeout halves the limit of long searches, at most every 250 ms.
+Searches with a site filter have a further limit for each set of sites.
+
+The limit stays between 8 (3 for long searches) and 4,096 (256 for exact ones). After a second without a queue it is lifted, or
+doubled if it still refuses searches. It is also lifted after 250 ms without a running search (15 s for exact ones).
+Of a sudden burst, 256 searches are admitted per 250 ms, or six times the previous concurrency.
+A user who has less than an equal share of the running searches is admitted beyond these limits.
+
+TLS handshakes run in two threads.

@@ -62,3 +62,14 @@ Times are indicative only, from a busy machine. With and without group limits in
 105 and 85 µs at 1M. Documents as queries took 2% longer, and absent topics twice as long. Builds took 6.6 s instead of 5.2, and 74 s instead of 62.
 
 Above 1M rows nothing was measured. The codebook trains on at most 786k rows, so at 30M it can miss a topic of a few dozen documents.
+
+## Calibration groups
+
+The build chooses the cheapest values with which each of these groups of queries reaches the target against exact search.
+
+| Groups | Queries | Reserve: two standard errors, and this share of the allowed misses |
+|---|---|---|
+| Four quarters of the samples, by their 10th score | Up to 512 of the site's own queries and excerpts. Below 256, the rest are synthesised. | 10%; 65% for synthesised ones |
+| Rare topics | 128 from the 1% of the rows that fit the centroids worst, plus noise | 20% |
+| Absent topics | 128 random directions | 20% |
+| k=100 | At least 128 of all these | As for the samples |

@@ -50,3 +50,18 @@ But 42 searches per second had ended as `incomplete` at their deadline, and now 
 - A long search may start until four times its expected time before its deadline, so under overload the answered ones are slower: a median of 517 ms against 208 above.
   The gateway's admission, which reads the queueing delay, removes that queue.
 - About one refusal in seven still comes late, since later arrivals can take a waiting scan's share.
+
+## Stages and threads
+
+A node plans each search from its current `NodeSnapshot`: the record, the policy, the indexes and each replica's live rows. Plans are
+cached on the snapshot, and every applied entry or index change replaces it. Leases are checked on every search.
+
+A node learns the time of its scans by k and query length. A short search takes the first stage that fits, and restarts in a later one if it exceeds the limit.
+
+| Stage | Takes | Limit |
+|---|---|---|
+| Event loop, for up to half of its time | Scans expected to take under 1 ms, without identifiers or documents | 2 ms |
+| Short threads, one per core up to 16 | The others. Those without identifiers or documents run in native threads, which never take the GIL and share a batch by queries. The rest have at most four. | Three times the expected time; at least 50 ms per query, or 12 ms for a single query while two threads are idle |
+| Long threads, half as many and at most four | Slower scans, divided by shards among up to four idle threads | Twice the timeout |
+
+Exact searches have half as many threads as short ones. Phrases and `group_by` have two of their own per class, and [reads by row](../docs/search.md#documents) two, because each thread delays the event loop at the GIL.

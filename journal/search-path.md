@@ -124,3 +124,11 @@ beyond 128 per turn. We reproduced it on one machine, with two nodes on one core
 - Hybrid ranking costs a small site about three times what the same scan costs in one process. Cold caches are our guess.
 - Tied backups and slow-node avoidance need an ablation with alternated repetitions.
 - A gateway needs two seconds to add processes after a step in load.
+
+## When documents are fetched
+
+Other sites send their released fields with their hits. Few of the own site's hits survive the merge, so the gateway fetches those
+documents afterwards, by row, in one hedged request per batch. With sites 10 ms away, it starts while the farthest still search, with the hits that survive the others. They come with the scan instead for terms, filters, `group_by`, a
+`timeout_ms` under 1,000, or a scan that takes more than 250 ms. A batch that still waits for a site after 250 ms fetches the documents of all own hits at once. If one of them
+has changed, it repeats the scan at the own site only. A site that has waited for one of its nodes for a quarter of the timeout
+repeats the other nodes' scans with their documents.
