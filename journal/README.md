@@ -6,6 +6,7 @@ The causes of fixed bugs are in [`bugs/`](bugs/README.md).
 - [Where an access request lives](access-requests.md)
 - [Applying an administrative change once](administrative-retries.md)
 - [Auditing every search at 40 sites](audit-log.md)
+- [The audit log records the hits that a member received](audit-of-hits.md)
 - [One background budget](background-budget.md)
 - [Making migrations yield to searches](background-work.md)
 - [Backup and restore](backup-and-restore.md)
@@ -27,11 +28,13 @@ The causes of fixed bugs are in [`bugs/`](bugs/README.md).
 - [The cutover and the backfill at 400M documents](cutover-interference.md)
 - [The cutover's second, and a node's first search](cutover-latency.md)
 - [What the code assumed about its libraries](dependency-mismatches.md)
+- [PDF, Word, e-mail and workbooks](document-extraction.md)
 - [Measurements of the vector index up to commit c6df0b5](earlier-index-measurements.md)
 - [Erasure must not depend on its readers](erasure-obstacles.md)
 - [Erasure](erasure.md)
 - [From 1,800 to 3,000 queries/s on one machine](exchange-cost.md)
 - [Failure scenarios on real processes](failure-scenarios.md)
+- [Feature levels](feature-levels.md)
 - [Training on analysts' feedback](feedback.md)
 - [Exact numbers in range filters](filter-keys.md)
 - [The gateway's flat fan-out and batch interval](flat-fan-out.md)
@@ -57,16 +60,19 @@ The causes of fixed bugs are in [`bugs/`](bugs/README.md).
 - [Changing the members without moving a version backward](membership-changes.md)
 - [From 600 to 1,800 queries/s on one machine](merged-batches.md)
 - [What a migration does to a node's event loop](migration-stalls.md)
+- [Shortening a migration and a load](migration-time.md)
+- [Matching names](name-matching.md)
 - [Names in published models](names-in-models.md)
 - [A native index instead of faiss](native-index.md)
+- [What an exchange costs a node, and the native scan threads](native-scan-threads.md)
 - [A search missed a copy of its query](nearest-lists.md)
 - [A new user's trial](new-user-trial.md)
 - [The node's side of a search](node-search-path.md)
 - [One snapshot per node state](node-snapshot.md)
 - [Identifiers in metadata, and notices from stored evidence](notices-from-evidence.md)
-- [Operation times of release 0.1.0](operation-times-0.1.0.md)
 - [Omitting frequent words from the score](omitted-terms.md)
 - [The distant profile, and the rebuilt search path on one machine](one-machine-comparison.md)
+- [Operation times of release 0.1.0](operation-times-0.1.0.md)
 - [Searches and clients, tried with other inputs](other-inputs-of-searches.md)
 - [Why the `machine` profile collapsed at 1,200 queries/s](overload-collapse.md)
 - [Absent phrases, and long lists of identifiers](phrase-search.md)
@@ -83,6 +89,8 @@ The causes of fixed bugs are in [`bugs/`](bugs/README.md).
 - [Refusing malformed input](refusing-malformed-input.md)
 - [The release gate](release-gate.md)
 - [What a moved replica copies](replica-copies.md)
+- [What a replica set costs on separate machines](replica-set-cost.md)
+- [One replica state and one health signal](replica-state-and-health.md)
 - [Barriers need not wait for a replica that has long been down](replication-barriers.md)
 - [Recovery from old disks, and how the shard log is checked](replication-recovery.md)
 - [Timing, idle cost and flow control of the shard log](replication-timing.md)
@@ -97,11 +105,14 @@ The causes of fixed bugs are in [`bugs/`](bugs/README.md).
 - [Scheduling scans under overload](scan-scheduling.md)
 - [Score floors](score-floors.md)
 - [One implementation for the sync and async clients](sdk.md)
+- [The search cursor](search-cursor.md)
 - [Batches as the unit of fan-out, and hedging them](search-fan-out.md)
 - [Searches that cannot match as typed](search-notices.md)
 - [The search path for separate machines](search-path.md)
+- [The latency tail of a search at the gateway](search-tail.md)
 - [Secure aggregation and the phases of a round](secure-aggregation.md)
 - [Generations of a shard](shard-generations.md)
+- [Share filters, purposes and the private default](share-filters.md)
 - [Damage that the storage libraries do not report](silent-damage.md)
 - [Making a policy change immediate, and revoking tokens](site-policy.md)
 - [One large site](site-profile.md)

@@ -135,7 +135,7 @@ One file per bug, with its cause, fix and test.
 - [A gateway that could not reach a leader failed its writes](gateway-cannot-reach-leader.md)
 - [A grouped hit lost its text and metadata](grouped-hit-loses-text.md)
 - [A grouped identifier search of tiny documents got `limit_exceeded`](grouped-identifier-size-error.md)
-- [A request on a half-closed connection gets no response (open)](half-closed-connection.md)
+- [A request on a half-closed connection gets no response](half-closed-connection.md)
 - [`healthy` is true while the audit log refuses every search](healthy-despite-failing-audit-log.md)
 - [Status was healthy while every search failed](healthy-while-searches-fail.md)
 - [A hung disk at a gateway or the leading coordinator stopped new versions](hung-disk-blocks-versions.md)

@@ -1,7 +1,7 @@
 """Tells a client that has half-closed its connection from one that has abandoned its request.
 
 Both end their input in the same way. But only a closed socket answers further data with a reset, and the
-first bytes of every response are known in advance (journal/bug-half-closed-connection.md).
+first bytes of every response are known in advance (journal/bugs/half-closed-connection.md).
 """
 
 import asyncio
