@@ -96,3 +96,9 @@ A tester who wrote none of this code read every removed or changed line of `git 
 | `test_block_is_not_reported_while_the_log_is_replayed`, the half-close known issue | Deleted | `test_outdated_policy.py` and `test_half_close.py` have their cases |
 | `test_decoders.py` | Also accepts `FeatureLevelError` | As strict: the server and the peer both turn it into an error reply |
 | All others | | Only additions, or changed names, arguments and constants |
+
+## A revocation while the gateway's parent is paused
+
+`test_children_refuse_all_but_revocations_while_the_parent_is_paused` failed once in CI, when its client reconnected to the paused parent. A response that precedes the request's body ends its connection,
+as it did before, and the test's refused search can be such a response. With the body delayed by 50 ms, the test failed in one of two runs. The revocation now uses a second connection to the same child.
+An independent review found the test wrong and the revocation as strict as before, but the final check could then miss that child. As it proposed, that check now connects to each process again.

@@ -150,16 +150,26 @@ def query_audit(cluster, http, **filters):
 
 def test_children_refuse_all_but_revocations_while_the_parent_is_paused(cluster, connections):
     parent_pid = cluster.get_process(GATEWAY).pid
-    http = connections[max(connections.keys() - {parent_pid})]
+    child_pid = max(connections.keys() - {parent_pid})
     cluster.create_client(role="admin").create_token("leaver", "analyst")
     admin_headers = {"Authorization": f"Bearer {cluster.state.sites[0].tokens['admin']}"}
-    os.kill(parent_pid, signal.SIGSTOP)
-    try:
-        wait_until(lambda: "cannot write its audit log" in send_search(http).text, 30)
-        assert http.delete("/v1/tokens/leaver", headers=admin_headers, timeout=60).status_code == 200
-    finally:
-        os.kill(parent_pid, signal.SIGCONT)
-    wait_until(lambda: all(send_search(each).is_success for each in connections.values()))
+    # A refusal that precedes the request's body ends its connection, and a paused parent accepts no new one.
+    with connect_to_each_process(cluster) as admin_connections:
+        http, admin_http = connections[child_pid], admin_connections[child_pid]
+        os.kill(parent_pid, signal.SIGSTOP)
+        try:
+            wait_until(lambda: "cannot write its audit log" in send_search(http).text, 30)
+            response = admin_http.delete("/v1/tokens/leaver", headers=admin_headers, timeout=60)
+            assert response.status_code == 200
+        finally:
+            os.kill(parent_pid, signal.SIGCONT)
+
+    def is_every_process_serving():
+        with connect_to_each_process(cluster) as new_connections:
+            assert new_connections.keys() == connections.keys()
+            return all(send_search(each).is_success for each in new_connections.values())
+
+    wait_until(is_every_process_serving)
 
 
 def test_connections_are_spread_evenly(cluster, connections):
