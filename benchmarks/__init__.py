@@ -1,1 +1,1 @@
-"""Benchmarks of Tenbridge. See docs/benchmarks.md."""
+"""Benchmarks of Tenbridge. See docs/performance/benchmarks.md."""

@@ -74,7 +74,9 @@ def create_run_options(arguments: argparse.Namespace) -> RunOptions:
 
 
 def create_parser() -> argparse.ArgumentParser:
-    parser = argparse.ArgumentParser("python -m benchmarks.run", description="See docs/benchmarks.md.")
+    parser = argparse.ArgumentParser(
+        "python -m benchmarks.run", description="See docs/performance/benchmarks.md."
+    )
     add_dataset_arguments(parser)
     add_jobs_argument(parser)
     add_executable_argument(parser)

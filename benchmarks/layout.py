@@ -1,4 +1,4 @@
-"""The machines that the sizing guide (docs/sizing.md) gives a consortium."""
+"""The machines that the sizing guide (docs/how-to/sizing.md) gives a consortium."""
 
 import math
 from collections import Counter

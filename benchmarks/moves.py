@@ -1,4 +1,4 @@
-"""Moves the first site's replicas while it gets puts, and another site searches it. See docs/resizing.md."""
+"""Moves replicas of a site that serves puts and searches. See docs/how-to/resizing.md."""
 
 import argparse
 import os

@@ -1,4 +1,4 @@
-"""Times every operation of a site on a local cluster; see docs/operation-times.md.
+"""Times every operation of a site on a local cluster; see docs/performance/operation-times.md.
 
 During the long operations, searches run at 50 per second, and each operation reports their latency.
 """

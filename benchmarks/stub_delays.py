@@ -8,7 +8,7 @@ REPLICA_COUNT = 3
 SHARD_COUNT = 8
 STALL_S = 0.2
 MEAN_SCAN_S = 0.0015
-# When a node asks each replica, as in docs/search.md.
+# When a node asks each replica, as in docs/internals/search.md.
 SHARD_ATTEMPT_DELAYS_S = (0.0, 0.0015, 0.0075)
 BACKUP_DELAY_S = 0.003 + 2 * MEAN_SCAN_S
 

@@ -1,4 +1,4 @@
-"""Measures what one bank's watches cost another, and how soon their events arrive; see docs/watches.md.
+"""Measures the cost of watches to another bank, and the delay of their events; see docs/how-to/watches.md.
 
 python -m benchmarks.watches [--documents 1000000] [--watches 10000] [--name-share 0.3]
 

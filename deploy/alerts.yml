@@ -1,4 +1,4 @@
-# Prometheus alert rules. docs/runbook.md has a section for each.
+# Prometheus alert rules. docs/how-to/runbook.md has a section for each.
 # They assume that one Prometheus scrapes one organisation: a bank's gateways, or the coordinators.
 groups:
   - name: tenbridge-search
@@ -11,7 +11,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "More than 1% of searches fail"
-          runbook: docs/runbook.md#searchesfailing
+          runbook: docs/how-to/runbook.md#searchesfailing
 
       - alert: SearchTokensRefused
         expr: >-
@@ -21,7 +21,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "More than 10% of searches are refused for their token"
-          runbook: docs/runbook.md#searchtokensrefused
+          runbook: docs/how-to/runbook.md#searchtokensrefused
 
       - alert: SearchesShed
         expr: >-
@@ -30,7 +30,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} refuses searches with 429"
-          runbook: docs/runbook.md#searchesshed
+          runbook: docs/how-to/runbook.md#searchesshed
 
       - alert: SearchLatencyHigh
         expr: >-
@@ -39,7 +39,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The 99th percentile of search latency is above 100 ms"
-          runbook: docs/runbook.md#searchlatencyhigh
+          runbook: docs/how-to/runbook.md#searchlatencyhigh
 
       - alert: SiteMissing
         expr: >-
@@ -48,7 +48,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Searches do not cover {{ $labels.site }}: {{ $labels.reason }}"
-          runbook: docs/runbook.md#sitemissing
+          runbook: docs/how-to/runbook.md#sitemissing
 
       - alert: HedgeRateHigh
         expr: >-
@@ -57,7 +57,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "More than 15% of shard scans are hedges"
-          runbook: docs/runbook.md#hedgeratehigh
+          runbook: docs/how-to/runbook.md#hedgeratehigh
 
   - name: tenbridge-site
     rules:
@@ -68,7 +68,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} does not answer scrapes"
-          runbook: docs/runbook.md#processdown
+          runbook: docs/how-to/runbook.md#processdown
 
       - alert: NodeDown
         expr: >-
@@ -77,7 +77,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.node }} does not answer"
-          runbook: docs/runbook.md#nodedown
+          runbook: docs/how-to/runbook.md#nodedown
 
       - alert: ShardWithoutLeader
         expr: >-
@@ -86,7 +86,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Shard {{ $labels.shard }} accepts no writes"
-          runbook: docs/runbook.md#shardwithoutleader
+          runbook: docs/how-to/runbook.md#shardwithoutleader
 
       - alert: ReplicaBehind
         expr: >-
@@ -95,7 +95,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.node }} does not keep up with shard {{ $labels.shard }}"
-          runbook: docs/runbook.md#replicabehind
+          runbook: docs/how-to/runbook.md#replicabehind
 
       - alert: NodeProblem
         expr: >-
@@ -104,7 +104,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.node }} reports a problem"
-          runbook: docs/runbook.md#nodeproblem
+          runbook: docs/how-to/runbook.md#nodeproblem
 
       - alert: ErasureOverdue
         expr: >-
@@ -113,7 +113,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.node }} has missed its erasure deadline"
-          runbook: docs/runbook.md#erasureoverdue
+          runbook: docs/how-to/runbook.md#erasureoverdue
 
       - alert: LeasesLapsing
         expr: >-
@@ -122,7 +122,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Read leases on {{ $labels.node }} keep lapsing"
-          runbook: docs/runbook.md#leaseslapsing
+          runbook: docs/how-to/runbook.md#leaseslapsing
 
       - alert: BuildStalled
         expr: >-
@@ -131,7 +131,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The build of version {{ $labels.version }} makes no progress"
-          runbook: docs/runbook.md#buildstalled
+          runbook: docs/how-to/runbook.md#buildstalled
 
       - alert: DiskSpaceLow
         expr: >-
@@ -140,7 +140,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.process }} has less than 15% of its disk left"
-          runbook: docs/runbook.md#diskspacelow
+          runbook: docs/how-to/runbook.md#diskspacelow
 
       - alert: AuditLogFailing
         expr: >-
@@ -149,7 +149,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.process }} cannot write its audit log, and refuses requests"
-          runbook: docs/runbook.md#auditlogfailing
+          runbook: docs/how-to/runbook.md#auditlogfailing
 
       - alert: AuditArchiveOverdue
         expr: >-
@@ -158,7 +158,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.process }} keeps expired audit files that are not archived"
-          runbook: docs/runbook.md#auditarchiveoverdue
+          runbook: docs/how-to/runbook.md#auditarchiveoverdue
 
       - alert: CertificateExpiring
         expr: >-
@@ -167,7 +167,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The certificate of {{ $labels.process }} expires within 30 days"
-          runbook: docs/runbook.md#certificateexpiring
+          runbook: docs/how-to/runbook.md#certificateexpiring
 
       - alert: AuthorityExpiring
         expr: >-
@@ -176,7 +176,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "This organisation's certificate authority expires within 180 days"
-          runbook: docs/runbook.md#authorityexpiring
+          runbook: docs/how-to/runbook.md#authorityexpiring
 
       - alert: ReloadFailed
         expr: >-
@@ -185,7 +185,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.process }} could not reload its files"
-          runbook: docs/runbook.md#reloadfailed
+          runbook: docs/how-to/runbook.md#reloadfailed
 
       - alert: RestartRequired
         expr: >-
@@ -194,7 +194,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.process }} has changed settings that need a restart"
-          runbook: docs/runbook.md#restartrequired
+          runbook: docs/how-to/runbook.md#restartrequired
 
   - name: tenbridge-consortium
     rules:
@@ -205,7 +205,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "No coordinator leads"
-          runbook: docs/runbook.md#nocoordinatorleader
+          runbook: docs/how-to/runbook.md#nocoordinatorleader
 
       - alert: SiteUnreachable
         expr: >-
@@ -214,7 +214,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The coordinator cannot reach {{ $labels.site }}"
-          runbook: docs/runbook.md#siteunreachable
+          runbook: docs/how-to/runbook.md#siteunreachable
 
       - alert: RoundFailed
         expr: >-
@@ -224,7 +224,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A training round failed"
-          runbook: docs/runbook.md#roundfailed
+          runbook: docs/how-to/runbook.md#roundfailed
 
       - alert: TrainingStopped
         expr: max(tenbridge_coordinator_training_stopped) == 1
@@ -232,7 +232,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Too few banks trained, so the last round committed only term statistics"
-          runbook: docs/runbook.md#trainingstopped
+          runbook: docs/how-to/runbook.md#trainingstopped
 
       - alert: RolloutOverdue
         expr: >-
@@ -241,7 +241,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A version has been building for more than 6 hours"
-          runbook: docs/runbook.md#rolloutoverdue
+          runbook: docs/how-to/runbook.md#rolloutoverdue
 
       - alert: RetirementStuck
         expr: >-
@@ -250,4 +250,4 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "A cutover has not completed"
-          runbook: docs/runbook.md#retirementstuck
+          runbook: docs/how-to/runbook.md#retirementstuck

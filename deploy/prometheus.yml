@@ -1,4 +1,4 @@
-# A bank keeps the first job, and the consortium's operator the second. See docs/operations.md.
+# A bank keeps the first job, and the consortium's operator the second. See docs/how-to/operations.md.
 global:
   scrape_interval: 15s
   evaluation_interval: 15s

@@ -1,7 +1,7 @@
 # The consortium profile on separate machines
 
 Every run is listed, and each was made once. Current figures are in
-[performance-consortium.md](../docs/performance-consortium.md). All runs here precede the [rebuilt search path](search-path.md).
+[consortium.md](../docs/performance/consortium.md). All runs here precede the [rebuilt search path](search-path.md).
 
 ## Third series: faults with ten sites on commit b2d9a5c
 
@@ -339,7 +339,7 @@ cut off from the other sites and the coordinators for 12 s.
 
 ## Summary at release 0.1.0
 
-The `consortium` [profile](../docs/benchmarks.md) with **40M documents**, a tenth of its size, which is why the driver labels the runs not valid: 40 sites of 0.2M to 2.9M, 8 shards
+The `consortium` [profile](../docs/performance/benchmarks.md) with **40M documents**, a tenth of its size, which is why the driver labels the runs not valid: 40 sites of 0.2M to 2.9M, 8 shards
 x 3 replicas, three coordinators on etcd, seed 2, default security and both stall models. The full
 [400M](#400m-documents-on-an-earlier-commit) ran only on an earlier commit. Each figure is from one run.
 The 40M runs predate the present cost per exchange, and the avoidance of nodes that are catching up. A recent commit ran
@@ -462,7 +462,7 @@ run has no latency figures. Its write history was lost, so the promise check of 
 
 ### Commands
 
-[benchmarks.md](../docs/benchmarks.md#separate-machines) has the procedure. The runs used `provision --nodes-per-site 3`, and
+[benchmarks.md](../docs/performance/benchmarks.md#separate-machines) has the procedure. The runs used `provision --nodes-per-site 3`, and
 `--seed 2 --documents 40000000` with five or six `--load-processes`; the short ones added `--no-migration --min-duration 20`.
 The runs with ten sites used `--sites 10 --documents 4000000 --rounds 5`, and `provision --max-gateway-share 0.2 --coordinators 1`.
 Faults were injected from outside the driver.

@@ -55,7 +55,7 @@ uploads of weights answered 500. Only the real cluster showed this.
 
 The leader rewrites one key every second, and a standby takes over after 3.5 s without a change. A leader
 that reaches no majority of sites for 15 s, cannot store a model, or has a write that hangs for 15 s, resigns in favour of a standby.
-So does one whose consortium file has an outdated `revision`, or [removes too many members](../docs/versions.md#changing-the-members); a reload refuses such a file.
+So does one whose consortium file has an outdated `revision`, or [removes too many members](../docs/internals/versions.md#changing-the-members); a reload refuses such a file.
 Between rounds, a leader also resigns if a standby reaches all the sites that it does, and more.
 
 The registry needs no backup, because the sites are its witnesses. Epochs, round numbers and version

@@ -66,11 +66,11 @@ The consortium run was not repeated with this change.
 
 | Damage | Found | Repair |
 |---|---|---|
-| Shard log | At start, or when an entry is read back, which stops the node | At start, invalid records are ignored and the replica [catches up](../docs/replication.md). |
+| Shard log | At start, or when an entry is read back, which stops the node | At start, invalid records are ignored and the replica [catches up](../docs/internals/replication.md). |
 | Document database | At start, or by the read, write, compaction or snapshot that reaches the block | The database is quarantined and copied from a peer. See below. |
 | Vectors | At start, by each search, build or copy that reads them, and by a scan of the active version that takes 10 minutes, but runs at 1,024 to 8,192 rows/s per node | Damaged rows are copied from a peer or embedded again. The replica does not serve meanwhile. |
 | Search segment | At start. A running node searches a verified copy in memory. | Discarded and rebuilt. Its rows are scanned exactly meanwhile. |
-| Term segment | At start, and by each search, case deletion or merge that reads the block | [Built again](../docs/filters.md#the-term-index) from the documents. |
+| Term segment | At start, and by each search, case deletion or merge that reads the block | [Built again](../docs/reference/filters.md#the-term-index) from the documents. |
 | Weights | Whenever the file is loaded, backed up or downloaded; otherwise every 30 s for the active and building versions, and hourly, at 24 files per minute, for the others | Fetched again from a peer or a coordinator, which relays them from other sites. Loaded weights are a verified copy in memory. |
 
 A truncated vector file or term segment, or a page that the disk cannot read, is repaired in the same way. A node waits for all voters before it restarts,
@@ -82,5 +82,5 @@ A shard's only replica assigns the rows of a lost log tail again, so at every st
 | `pytest tests/process/test_damage.py` | Each case above on a running cluster |
 | `pytest tests/process/test_index_damage.py` | Index files that change under a running node |
 | `pytest tests/storage/test_corruption.py` | Flipped bytes in every file of a database |
-| `pytest tests/process` | [P1 to P10](../docs/guarantees.md) and the other failure scenarios, on real processes |
+| `pytest tests/process` | [P1 to P10](../docs/reference/guarantees.md) and the other failure scenarios, on real processes |
 | `pytest tests/process -m slow` | A replica frozen for 60 s; memory and disk over 50 rounds |

@@ -3,7 +3,7 @@
 These were in the manual until [the probing rule changed](probing-by-list-count.md). The dense peers have not been measured since.
 
 One thread of a shared 32-core AMD EPYC (Zen 5) virtual machine; repeated timings differed by up to 60%. The data
-is the [benchmark corpus](../docs/benchmarks.md) after 8 training rounds: 4M rows at 40 sites, with 90% short queries at k=10
+is the [benchmark corpus](../docs/performance/benchmarks.md) after 8 training rounds: 4M rows at 40 sites, with 90% short queries at k=10
 and 10% long ones at k=100. Times are medians of three runs, in CPU ms per query, summed over the sites.
 Unless stated otherwise, **these figures and the peer comparisons are of release 0.1.0**, which had no group limits or centroid restarts. With them, a short
 query at a site of 100k rows scans 1,325 postings instead of 706, and reranks 91 rows instead of 84.

@@ -34,7 +34,7 @@ documents and 7.0 s for 100,000, where it ended with the segment rebuild. Straig
 | Where | How |
 |---|---|
 | Shard logs | All applied entries are removed |
-| RocksDB: text, metadata, backbone features, training pairs and feedback, a deleted watch, and an ended [access request](../docs/access-requests.md)'s content, justification and note | Compacted through the bottom level |
+| RocksDB: text, metadata, backbone features, training pairs and feedback, a deleted watch, and an ended [access request](../docs/how-to/access-requests.md)'s content, justification and note | Compacted through the bottom level |
 | Ended access requests for a deleted or private document | `document_id` becomes empty |
 | Term index | Segments with dead rows are rewritten |
 | Vector columns | Zeroed and fsynced. Disk blocks without a live row are freed. |
@@ -60,7 +60,7 @@ are removed even while another shard lacks its majority. Saving the earlier text
 
 An erasure is *overdue* when a node's last complete pass began more than `erasure_deadline_s` ago. `tenbridge status`
 then lists a problem with the step that holds it up, `tenbridge_erasure_overdue_seconds` is above 0, and
-[ErasureOverdue](../docs/runbook.md#erasureoverdue) fires.
+[ErasureOverdue](../docs/how-to/runbook.md#erasureoverdue) fires.
 
 With no new dead rows, a pass only truncates the logs, and waits for a running round or snapshot transfer. Otherwise it rewrites the database of each affected
 shard one table file at a time, and a scheduled pass pauses three times as long as each file took. A forced pass makes no pauses.

@@ -79,7 +79,7 @@ A vector is the normalised product of the features and the head, which has 256 c
 | | |
 |---|---|
 | Initial value | The principal directions of the features of 3,000 strings of random tokens, so it holds no site's data. The first direction is scaled down to the second's magnitude. |
-| Training text | [Redacted](../docs/training.md) text only, on which the backbone runs again. Stored features come from unredacted text, and training never reads them. |
+| Training text | [Redacted](../docs/internals/training.md) text only, on which the backbone runs again. Stored features come from unredacted text, and training never reads them. |
 | A site's round | One epoch of SGD over random pairs with up to 3 million characters: batch 32, rate 0.3, temperature 0.1, 64 further negatives per batch, known positives masked. The update is clipped to L2 norm 10. |
 | The step | The mean of the updates, and then 5% of the way back to the initial head |
 

@@ -29,7 +29,7 @@ trained encoder alone has 0.889, so hybrid ranking loses there. The high weight 
 **Stems alone lose unique words.** A word that occurs in one document often shares its stem with many: 94% to 97% were in the top 10
 with the exact form at weight 0.15. At a weight of 1 / (number of stems) it is 99% or more, and nDCG moves by 0.002 at most. That was too
 little for frozen MiniLM at weight 1, which found 86% in a Banking77 cluster after ten rounds. With 2 / (number of stems)², also for a
-rare word that is its own stem, it finds 97%. `docs/ranking.md` has the figures after this last change.
+rare word that is its own stem, it finds 97%. `docs/reference/ranking.md` has the figures after this last change.
 
 **Fuzzy terms.** Trigrams or all single deletions need about one hash per letter, so two names would exceed the 16; neither was built.
 Three prefix-suffix pairs and the unordered consonants need four. They are less selective: among 8M synthetic documents with 4M
@@ -47,7 +47,7 @@ redaction kept identifiers with capitals. The redaction tests showed it; they mu
 
 ## Scored terms as implemented
 
-Text is [folded and split](../docs/filters.md) as for required terms. English stop words are dropped.
+Text is [folded and split](../docs/reference/filters.md) as for required terms. English stop words are dropped.
 
 | Term | In a document | In a query | Weight |
 |---|---|---|---|
@@ -57,7 +57,7 @@ Text is [folded and split](../docs/filters.md) as for required terms. English st
 
 n is the number of the query's stems. Forms and fuzzy terms fill what remains of the 16, so a long query matches no
 misspelling. Nor does a name that the document writes in lower case, or in a script without letter case. Word order
-has no effect on BM25; use a [phrase](../docs/filters.md) to require it.
+has no effect on BM25; use a [phrase](../docs/reference/filters.md) to require it.
 
 A version from a round omits any term with under a tenth of the highest IDF of the query's stems, such as "account" beside an account number.
 For n above 3, rare stems do not count, because they may match nothing. An omitted word is not in `matched_terms`, and the other weights do not change. Versions that c6df0b5 stored omit none.

@@ -19,7 +19,7 @@ are indicative.
 | After | 500,000 | 0 | 5.6 | 6.4 | 2.5 ms |
 | After | 500,000 | 100,000, on the oldest | 41.5 | 7.0 | 31 ms |
 
-[operation-times.md](../docs/operation-times.md#mass-deletion) has the figures on a running site. An earlier run at 4M on 16 vCPUs gave 101,200 documents/s.
+[operation-times.md](../docs/performance/operation-times.md#mass-deletion) has the figures on a running site. An earlier run at 4M on 16 vCPUs gave 101,200 documents/s.
 In the run by case, 8 of 122 searches were refused as overloaded after the load and before the first delete; we did not find out why, and suspect
 index builds of the three nodes on the shared cores. A run with 4M documents loaded twice filled its 23 GB of free disk, and gave no figure.
 

@@ -1,12 +1,12 @@
 # The machine profile with release 0.1.0
 
-The [`machine` profile](../docs/benchmarks.md): 40 sites x 8 shards x 3 replicas and 4M documents, with 164 server processes,
+The [`machine` profile](../docs/performance/benchmarks.md): 40 sites x 8 shards x 3 replicas and 4M documents, with 164 server processes,
 their workers and the driver on one 32-core AMD EPYC (Zen 5) virtual machine with 128 GiB. All settings are defaults.
 The interpreter is conda-forge's CPython 3.13, which is built with profile-guided optimisation; a plain build of 3.11 needs more CPU.
 The seed is 7, and tuning used seed 1. Each row is one run. The host is shared: equal runs differed in CPU time by up to 20%, and
 *stolen cores* are the mean CPU capacity that the hypervisor withheld during a run.
 
-Other pages cover [one large site](../docs/performance-site.md), [separate machines](../docs/performance-consortium.md),
+Other pages cover [one large site](../docs/performance/large-site.md), [separate machines](../docs/performance/consortium.md),
 [the index and its peers](earlier-index-measurements.md) and [other operations](operation-times-0.1.0.md).
 
 ## Main number
@@ -41,7 +41,7 @@ No query was refused, partial or timed out. At 4,000 queries/s:
 
 The launcher gives the heaps huge pages, which saves 5% to 10% of the CPU time and raised a node's heap from 61 to 102 MB in one comparison.
 The median includes a batch window of about 40 ms and the nodes' read interval of 15 ms, which apply only
-[under load](../docs/search.md#batching). Much of the cost is per batch and site, so it falls per query as the rate rises. Above
+[under load](../docs/internals/search.md#batching). Much of the cost is per batch and site, so it falls per query as the rate rises. Above
 about 20 busy cores, the load's bursts queue for a core, and that sets the limit.
 
 ![Latency against rate, without migration](../docs/images/rates.png)
@@ -78,7 +78,7 @@ Without hedges, 30 of 47,971 queries were refused. No query failed in the other 
 
 ## Overload
 
-The rate doubles from 4,000 to 8,000 queries/s for 10 s, and the gateways [refuse the excess](../docs/search.md#admission) with 429. The target is 3,200 complete
+The rate doubles from 4,000 to 8,000 queries/s for 10 s, and the gateways [refuse the excess](../docs/internals/search.md#admission) with 429. The target is 3,200 complete
 answers per second, and a recovery within 5 s. The run gave **5,383 answers per second**, 3,820 of them within 100 ms, and recovered in **1 s**.
 
 If searches are late before the rate rises, only the concurrency limit sheds load, and the median answer takes 0.3 to 1.5 s. If the machine cannot sustain

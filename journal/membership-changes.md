@@ -34,7 +34,7 @@ that new sites with no history cannot outvote the others. A site joins only once
 
 ## Quorums during a change
 
-[deployment.md](../docs/deployment.md#a-bank-joins) has the steps. When the coordinators reload, the leader changes the record
+[deployment.md](../docs/how-to/deployment.md#a-bank-joins) has the steps. When the coordinators reload, the leader changes the record
 one site at a time. A removed site leaves at once. A new site joins when it has built the active version
 and stores all versions. Until the next cutover, the retirement quorum is enlarged so that it also blocks
 gateways that still use the earlier membership. Searches keep the earlier number of confirmations, plus one per added

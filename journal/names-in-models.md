@@ -340,7 +340,7 @@ at a load average of about 60 on 32 cores. Its other checks passed, and it was n
 Of the pairs of capitalised words that only one of ten sites holds in SQuAD,
   15% lose both words, 41% lose one, and 45% pass. Larger samples hold more words, so expect more to pass.
 
-The vocabulary is a third secure sum, with the [phases and thresholds](../docs/training.md#phases) of the other two. It runs before them, its deadlines are
+The vocabulary is a third secure sum, with the [phases and thresholds](../docs/internals/training.md#phases) of the other two. It runs before them, its deadlines are
 half of theirs, and `GET /v1/rounds/{round}` shows it as the one phase `vocabulary`.
 
 1. A site takes the round's sample, removes identifiers, and selects the 16,384 words that occur in the most of its documents and queries.
@@ -358,12 +358,12 @@ half of theirs, and `GET /v1/rounds/{round}` shows it as the one phase `vocabula
 | The node that holds the key fails in `train` | The site drops out. Another node can take over only in the vocabulary's first step and in `evaluate`. |
 | No training pair has a word left on both sides | The site abstains from the weights, with `no pairs with shared words`. |
 
-The [release gate](../docs/training.md#release-gate) evaluates text with all its words.
+The [release gate](../docs/internals/training.md#release-gate) evaluates text with all its words.
 
 ## Exposure and quality with default settings
 
 `python -m benchmarks.name_exposure BEIR_DIRECTORY quality --sites 10 --seed 0`, or `exposure`, runs rounds in one process. Its `summary` module
-tabulates the output. Each figure is the mean of seeds 0 to 2, on the [data sets of ranking](../docs/ranking.md#quality), split over sites of uneven size and topic.
+tabulates the output. Each figure is the mean of seeds 0 to 2, on the [data sets of ranking](../docs/reference/ranking.md#quality), split over sites of uneven size and topic.
 
 ### Exposure
 

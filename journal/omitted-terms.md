@@ -5,7 +5,7 @@ from the half of all rows that have the word, although it carries 6% of the quer
 A model version can define it away, if nDCG@10 falls by at most 0.005.
 
 `python -m benchmarks.alternatives.omitted_terms` compares rules. Quality on public data uses the first model's vectors and each corpus's term statistics; the
-[data sets](../docs/ranking.md#quality) keep their own labels. The two generated corpora use their generators' labels, a trained encoder, 3M documents and 1,800 queries.
+[data sets](../docs/reference/ranking.md#quality) keep their own labels. The two generated corpora use their generators' labels, a trained encoder, 3M documents and 1,800 queries.
 Times are the mix's mean (p99) CPU ms, of 900 queries in one alternated run on a busy machine. No rule omits all of a query's terms, and the other weights stay as they are.
 
 | Omitted terms | Banking77 | SciFact | SQuAD | Synthetic | Case notes | Synthetic, ms | Case notes, ms | Text, ms |

@@ -13,7 +13,7 @@ Latency needed a check that costs one machine, needs no privileges, and also mea
 ## Method
 
 Each series had a fresh 32-core AMD EPYC virtual machine (family 25, model 1) with CPython 3.13, 2M documents, seed 7 and both stall models.
-[performance.md](../docs/performance.md) has the commands. The commits alternated, each repetition restarted its cluster, and cells list the
+[one-machine.md](../docs/performance/one-machine.md) has the commands. The commits alternated, each repetition restarted its cluster, and cells list the
 repetitions in order. 315b27b injects request stalls itself, so its router knows of them; it scanned 1% more for hedges, and 43650bd 11%.
 No run broke a promise. The full sizes were not tried, for lack of disk.
 

@@ -1,6 +1,6 @@
 # Operation times of release 0.1.0
 
-That release ranked by the inner product alone and had another search path. [operation-times.md](../docs/operation-times.md) has the current figures.
+That release ranked by the inner product alone and had another search path. [operation-times.md](../docs/performance/operation-times.md) has the current figures.
 
 ```sh
 python -m benchmarks.operations --documents 10000
@@ -41,7 +41,7 @@ SDK use an open connection, with 15 repetitions. The CLI time is the whole proce
 | Change the policy | 9.2 / 8.7 | 10 / 8.9 | 425 / 418 |
 | `tenbridge --help` | | | 197 / 171 |
 
-\* With all processes on two cores. The SDK's client is new, so it sends a small batch first ([sdk.md](../docs/sdk.md#bulk-writes)).
+\* With all processes on two cores. The SDK's client is new, so it sends a small batch first ([sdk.md](../docs/reference/sdk.md#bulk-writes)).
 
 Nearly all of a command's time is Python's start-up and imports. For many requests, use the SDK, `search-batch`,
 `load` or `delete --ids-file`.

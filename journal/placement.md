@@ -61,8 +61,8 @@ the databases, 4 to 6 s for vectors, and 3 s for terms and segments. The copies 
 
 Shard 0's log holds the *placement*, and its leader plans each step from the nodes' reports.
 
-1. The new node restarts itself with the shard, and copies it as a learner. It copies vectors and segments and indexes the terms within the [background budget](../docs/architecture.md), and embeds nothing.
-2. Once it has all indexes, it replaces one voter, through the [shard's own log](../docs/replication.md).
+1. The new node restarts itself with the shard, and copies it as a learner. It copies vectors and segments and indexes the terms within the [background budget](../docs/internals/architecture.md), and embeds nothing.
+2. Once it has all indexes, it replaces one voter, through the [shard's own log](../docs/internals/replication.md).
 3. Once all target nodes serve the shard, the former node restarts without it.
 4. That node deletes the files, after the shard's leader has confirmed that it is no replica.
 

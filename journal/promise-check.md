@@ -100,7 +100,7 @@ that succeeds must have the right result; neither was required before.
 
 **The late site in the P5 test.** Dropping the expectation that it catches up without a coordinator does not weaken
 P5, and sites may not call each other for weights. It is an exception to "searches and writes continue while the
-coordinator is down", so `docs/guarantees.md` now states it. The test accepted any error of the late gateway. It now
+coordinator is down", so `docs/reference/guarantees.md` now states it. The test accepted any error of the late gateway. It now
 requires a 503, no older version in the status, working gets and deletes, and answers from the other gateways that
 list the site as missing.
 
@@ -127,7 +127,7 @@ replica's lease; the others took at most 0.18 s. They are now reported separatel
 
 ## Review after halved requests and score floors
 
-P1 to P10 still match the specification. `docs/search.md` had new promises that no run reached.
+P1 to P10 still match the specification. `docs/internals/search.md` had new promises that no run reached.
 
 | Promise in the documentation | Gap in the check | Change |
 |---|---|---|
@@ -312,13 +312,13 @@ and run 75 copied segments.
 
 ## What went wrong
 
-**Run 4.** A node exits when its disk is full, as `docs/replication.md` says, and the harness restarts it on healing.
+**Run 4.** A node exits when its disk is full, as `docs/internals/replication.md` says, and the harness restarts it on healing.
 Twice the node was still shutting down at that moment, so it was not restarted, and its exit was later recorded as
 a crash. The log showed `ENOSPC` before the exit. The fault now waits up to 10 s for the exit. The checker and the
 seed are unchanged.
 
 **Run 6, etcd.** The etcd member on a replaced host exited with `member has already been bootstrapped`, and no page
-said what to do. Removing and adding the member worked under load; `docs/deployment.md` now has the steps.
+said what to do. Removing and adding the member worked under load; `docs/how-to/deployment.md` now has the steps.
 
 **Run 6, vectors.** The scan of the hosts' files found each site's text marker at that site and nowhere else. It
 did not find the planted document's vector even at its own site, as it does in local runs, so that run says
@@ -389,7 +389,7 @@ That site's documents were then loaded into a cluster without faults, and search
 So the approximate index misses outliers at `k=1`. The run's own miss did not recur under its version's weights, but each build trains a new
 codebook; a lost row is therefore improbable, not excluded. Earlier runs had passed because all topics were common.
 
-`docs/index.md` promised only a mean recall@10, so the first reaction (be0021a) was to let approximate searches miss the new documents. That
+`docs/internals/vector-index.md` promised only a mean recall@10, so the first reaction (be0021a) was to let approximate searches miss the new documents. That
 was reverted: a search that overlooks an identical document is a defect to its user, and it is fixed in the index. The P2 checker is as strict as before,
 and the workload keeps its rare topics.
 
@@ -403,7 +403,7 @@ and the workload keeps its rare topics.
 No later run violated P2.
 
 **Runs 55 to 69, a refusal with a site filter.** A search that names only reachable sites is still refused when too few others confirm the version. In 17 such
-answers, `coverage` counted the named sites, and `missing_sites` listed the others. `docs/filters.md` said that both refer to the named sites, so the product
+answers, `coverage` counted the named sites, and `missing_sites` listed the others. `docs/reference/filters.md` said that both refer to the named sites, so the product
 contradicted its documentation. The refusals were right and had no hits. The list says why the search failed, so **the documentation was changed** (c5ed967),
 and then the checker (ba376e2), which a separate review approved. It accepts unnamed sites only in such a 503, and only if fewer sites than the
 consortium's minimum remain. It had accepted any refusal with a site filter, and now needs that evidence.
@@ -522,7 +522,7 @@ violated: 71 faults, of which 11 were slow disks, 31 cutovers, and 48,072 of 56,
 after a fault, so the ranking checker's recovery time fell from 15 s to 5 s. The allowances for late answers stay, because their cause does: 82 of the 617
 searches that waited were late, by up to 184 ms, or failed, all within three single seconds.
 
-**On 7860e9d,** run 92's options passed once without and once with `--slow-disks`; [guarantees.md](../docs/guarantees.md#results) has the figures.
+**On 7860e9d,** run 92's options passed once without and once with `--slow-disks`; [guarantees.md](../docs/reference/guarantees.md#results) has the figures.
 
 **A second, independent checker** made nine runs on 308960d. Seven passed, one was invalid because its harness emptied several disks of a shard, and one showed a
 failed round's retry starting a new round. It made eleven runs with 1,065 faults on a783a12 to 4643f6f, of which nine passed. Its user attributed the two failures,
@@ -611,7 +611,7 @@ Two more runs, on 2d181a6, shared the machine with each other. Neither was repea
 
 ## Demotions, moves and the rewritten search path
 
-A checker that had not read the implementation listed these promises, from the brief and the manual. P1 to P10 are those of `docs/guarantees.md`.
+A checker that had not read the implementation listed these promises, from the brief and the manual. P1 to P10 are those of `docs/reference/guarantees.md`.
 
 | Promise | Checked by |
 |---|---|
@@ -626,7 +626,7 @@ A checker that had not read the implementation listed these promises, from the b
 
 ### Runs of `tests.faults run`
 
-The seeds were fixed in advance, and no run was repeated. `docs/guarantees.md` has the options. Runs on 32 cores were not pinned, and shared them with other work.
+The seeds were fixed in advance, and no run was repeated. `docs/reference/guarantees.md` has the options. Runs on 32 cores were not pinned, and shared them with other work.
 
 | Seed | Kind | Commit | Cores | Load average | Scores checked | Waiting searches late | Result |
 |---|---|---|---|---|---|---|---|

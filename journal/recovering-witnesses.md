@@ -65,7 +65,7 @@ If the registry and every disk of a majority are emptied, gateways included, not
 ## Recovery as implemented
 
 Two majorities always share a site, but that site must remember its promises. So a site whose shard 0 has
-[lost writes or was restored from nothing](../docs/backup.md#reopen-the-site) is *recovering*. It stores what it is sent, but counts toward no majority,
+[lost writes or was restored from nothing](../docs/how-to/backup.md#reopen-the-site) is *recovering*. It stores what it is sent, but counts toward no majority,
 confirms no search's version, and cannot be reopened. Neither does an empty site count if a record lists it as initialized, nor a restarted one
 until a gateway or a serving peer has checked its log. A site that has never started is not recovering.
 

@@ -80,7 +80,7 @@ Spacing the restarts by one barrier wait would also have avoided the barriers, b
 
 ## Millions of documents
 
-`docs/resizing.md` has the figures. Two runs, on an idle 32-core machine:
+`docs/how-to/resizing.md` has the figures. Two runs, on an idle 32-core machine:
 
 | Documents | Move | Databases, vectors, terms and segments ended after | Done after |
 |---|---|---|---|

@@ -67,7 +67,7 @@ manifests in the event loop. Each manifest now has its own key. From round 10 to
 Round times of release 0.1.0, which had no separate sum of term statistics and no vocabulary:
 Banking77 and the default encoder (65,536 x 128), with one node per site. All processes shared six cores of a 32-core
 AMD EPYC machine whose load average was 34 to 46. On so busy a machine, rounds
-[slow themselves down](../docs/architecture.md#background-work). Each site uploads 19 MB per round; above 64 sites, 36 MB.
+[slow themselves down](../docs/internals/architecture.md#background-work). Each site uploads 19 MB per round; above 64 sites, 36 MB.
 
 | Sites | First round, which starts the workers | Later rounds |
 |---|---|---|

@@ -78,7 +78,7 @@ The load ran at 54,000 documents/s. The segments' merges had not ended 12 minute
 
 ### The cause: a convoy at the GIL
 
-Commit 507e707a ran the site again, with nine gateways and all documents in memory ([figures](../docs/performance-site.md)). It still missed 25% of 1,500 queries/s, with 13 idle cores and no disk read.
+Commit 507e707a ran the site again, with nine gateways and all documents in memory ([figures](../docs/performance/large-site.md)). It still missed 25% of 1,500 queries/s, with 13 idle cores and no disk read.
 The nodes' event loops used less CPU as the rate rose, down to 0.2 cores each. A site of 4M documents collapsed alike, so the scan was not the limit.
 
 Its loop spent 46% of its time in TLS reads and writes, which release the GIL, and 22% in waking threads. A node on 32 cores had 16 Python threads for reads by row, 16 for short scans and 8 for long ones.

@@ -6,7 +6,7 @@ page 1, and must not send other banks a score: the k-th score of the merge tells
 
 | Option | Why not |
 |---|---|
-| An offset: ask for `page * k`, and skip | A write shifts every later hit. The cost grows as that of k: 1 ms at 10, and 21 ms at 1,000 (docs/ranking.md). |
+| An offset: ask for `page * k`, and skip | A write shifts every later hit. The cost grows as that of k: 1 ms at 10, and 21 ms at 1,000 (docs/reference/ranking.md). |
 | One position (score, site, id) | It is the score floor that must not be sent, and it skips the hits of a site that missed a page |
 | One position per site | A hit that page 1's approximate search missed is above the position for ever. A tie is repeated or lost whole if a score moves by one ulp. A listed document that is overwritten with a lower score is listed again. `group_by` needs the listed cases anyway. |
 | The same, with exact pages and page 1's ids | Complete, but each page scans every vector at 40 sites, and the hybrid scan's bounds do not hold below a ceiling |

@@ -1,6 +1,6 @@
 # The search path for separate machines
 
-[search.md](../docs/search.md) describes the result, and [performance-consortium.md](../docs/performance-consortium.md) has the
+[search.md](../docs/internals/search.md) describes the result, and [consortium.md](../docs/performance/consortium.md) has the
 current figures. **The target, p50 / p99 of 60 / 90 ms at 3,000 queries/s through a migration, was not reached.**
 
 ## Problem
@@ -118,7 +118,7 @@ beyond 128 per turn. We reproduced it on one machine, with two nodes on one core
 ## Open
 
 - Messages are fewer than without batching, but no cheaper. A third of the event-loop time per query was not reached; it needs a native
-  exchange path or fewer exchanges. Where all sites share one machine's cores, the path has [much less capacity](../docs/performance.md) than 0.1.0.
+  exchange path or fewer exchanges. Where all sites share one machine's cores, the path has [much less capacity](../docs/performance/one-machine.md) than 0.1.0.
 - Further attempts are 45% of the slowest searches. Hedges go to machines that may be slow themselves.
 - The fetch of documents after the merge can meet a second paused node. The gateway's stage is 30% of the slowest searches.
 - Hybrid ranking costs a small site about three times what the same scan costs in one process. Cold caches are our guess.

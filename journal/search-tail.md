@@ -83,5 +83,5 @@ The interval now follows only the event loops' lag, which nodes report separatel
 
 ## Machines
 
-The earlier layout divided vCPUs by documents, but a set of three replicas costs about 2 ms per query at any size. `benchmarks/layout.py` now follows [the sizing guide](../docs/sizing.md): 3 vCPUs for every node, or 4 for its memory, and up to 13M documents.
+The earlier layout divided vCPUs by documents, but a set of three replicas costs about 2 ms per query at any size. `benchmarks/layout.py` now follows [the sizing guide](../docs/how-to/sizing.md): 3 vCPUs for every node, or 4 for its memory, and up to 13M documents.
 That gives 54 sets instead of 65. 14.5M would give 50, but about 21 of 24 GB of disk, and a migration's peak is unknown.

@@ -122,12 +122,12 @@ If too few of the sites that trained remain to evaluate, the statistics are eval
 and is evaluated in a process of its own, which ends with the round.
 
 The coordinator calls one node per site and polls until the step has a result. Every step is idempotent.
-In a consortium with a [vocabulary](../docs/vocabulary.md#the-protocol), its sum comes first. The phases below then share the remaining time, and keep each site's node in `train` too.
+In a consortium with a [vocabulary](../docs/internals/vocabulary.md#the-protocol), its sum comes first. The phases below then share the remaining time, and keep each site's node in `train` too.
 
 | Phase | The site | Deadline |
 |---|---|---|
 | `train` | Samples up to 16,384 pairs of each kind and 2,048 documents, removes identifiers, counts terms, trains and clips. It signs fresh public keys, or an abstention. | 50% |
-| `share` | Verifies all participants, and sends each an encrypted [Shamir share](../docs/security.md#cryptography) of its two seeds. | 56% |
+| `share` | Verifies all participants, and sends each an encrypted [Shamir share](../docs/reference/security.md#cryptography) of its two seeds. | 56% |
 | `mask` | Masks its update and its term counts. The coordinator downloads them and adds them to the sums. | 72% |
 | `confirm` | Signs the list of survivors: the sites whose update is in the sum. | 76% |
 | `unmask` | Verifies that as many sites as the threshold signed the same list, and reveals one share per peer. | 80% |

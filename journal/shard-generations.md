@@ -13,7 +13,7 @@ nothing marked the break, and only between the replicas of one shard. Eleven bug
 | Repair a returning disk automatically | It may hold the only copy of the lost data, as when three volumes were merely not mounted. Rejected. |
 | **The generation is the high bits of the term** | Chosen. Log matching, votes and the stored term need no new field, and older logs are generation 0. |
 
-docs/replication.md lists the rules.
+docs/internals/replication.md lists the rules.
 
 ## Why they suffice
 

@@ -31,7 +31,7 @@ and a search cannot disagree. Training ignores filters, as it ignores blocks: th
 ## Measurements
 
 A member's search at 1M documents took 10.4 ms without a filter, 6.6 ms with half shared and 12.7 ms with 1% shared, on a busy machine, so the differences are noise.
-The first search under a new filter that passes everything took 16.9 ms. [operation-times.md](../docs/operation-times.md) has the method.
+The first search under a new filter that passes everything took 16.9 ms. [operation-times.md](../docs/performance/operation-times.md) has the method.
 
 `tests.faults run --sharing`, with three sites:
 

@@ -1,6 +1,6 @@
 # One large site
 
-Current figures are in [performance-site.md](../docs/performance-site.md). Every run was made once.
+Current figures are in [large-site.md](../docs/performance/large-site.md). Every run was made once.
 
 ## Bursts with 30M documents
 
@@ -335,7 +335,7 @@ larger heap. Of the valid run's 11,900 queries over 100 ms, 7,300 fell between 2
 
 ## Release 0.1.0
 
-The [`site` profile](../docs/benchmarks.md) with 30M documents loaded, 8 shards x 3 replicas on six nodes, and default settings. Each
+The [`site` profile](../docs/performance/benchmarks.md) with 30M documents loaded, 8 shards x 3 replicas on six nodes, and default settings. Each
 figure is from one run.
 
 | Measure | Result | Target | Met |

@@ -61,7 +61,7 @@ at 100,000 rows under different machine load. At 100,000 documents/s that is 1.3
 
 ## Searches
 
-[docs/filters.md](../docs/filters.md#measurements) has the table. The large column is a run towards 3.75M rows that
+[docs/reference/filters.md](../docs/reference/filters.md#measurements) has the table. The large column is a run towards 3.75M rows that
 was stopped at 2.16M and reopened, with 30 queries per filter. Filters on the topic, which follows the text, had
 recall@10 of 1.00 up to 10%, and 0.97 and 0.98 at 50%. A 10% filter costs more than a 50% one, presumably because
 the vector index still prefers its exact scan there.

@@ -51,7 +51,7 @@ The lower rates were then measured in one process, with the same sites and the g
 | 0.00001 | 0.859 | 0.371 -> 0.395 | Passed |
 
 Through a cluster, the chosen rate passed the gate and raised nDCG@10 on the test queries from 0.851 to 0.867
-([docs/encoders.md](../docs/encoders.md#from-the-hashed-encoder-to-a-transformer)). The identifier MRR fell there, from
+([docs/reference/encoders.md](../docs/reference/encoders.md#from-the-hashed-encoder-to-a-transformer)). The identifier MRR fell there, from
 0.367 to 0.335 on 384 probes. No second round was run. A site with many more pairs takes more steps, and may meet the
 gate again.
 

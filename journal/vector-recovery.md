@@ -43,7 +43,7 @@ price of a counter per member and document in every search; a quota bounds the s
 
 ## Decision
 
-None is turned on. Private documents, quotas per member and blocks remain the controls, and docs/security.md states the risk.
+None is turned on. Private documents, quotas per member and blocks remain the controls, and docs/reference/security.md states the risk.
 
 ## Countermeasures in brief
 

@@ -4,7 +4,7 @@ python -m benchmarks.index.scan create DIRECTORY --corpus notes --documents 3000
 python -m benchmarks.index.scan measure DIRECTORY old=OTHER/.venv/bin/python new
 
 A build is NAME[=PYTHON][,terms=NAME][,segments=NAME]. Its indexes are DIRECTORY/terms-NAME and
-DIRECTORY/segments-NAME, which it builds if they are missing. docs/index.md describes the corpora.
+DIRECTORY/segments-NAME, which it builds if they are missing. For the corpora, see the manual.
 """
 
 import argparse

@@ -1,4 +1,4 @@
-"""Runs scenarios on a local cluster of any release. See docs/benchmarks.md."""
+"""Runs scenarios on a local cluster of any release. See docs/performance/benchmarks.md."""
 
 import argparse
 import sys

@@ -9,7 +9,7 @@ thirds of the sites", which is four.
 necessary condition of a commit, and `check_committed_round` applies it to all members. The product applies it to the n members that have not signed an
 abstention. The two are equal without abstentions. The 2 s in that row are the checker's tolerance; the product aims at `round_timeout_s`.
 
-**No fix keeps the other promises.** `docs/training.md`, `configuration.md` and `security.md` of 4c9f90c promise the threshold ⌊2n/3⌋ + 1, and that a round survives
+**No fix keeps the other promises.** `docs/internals/training.md`, `configuration.md` and `security.md` of 4c9f90c promise the threshold ⌊2n/3⌋ + 1, and that a round survives
 n - t dropouts. In the run above n = t = 3 and no site drops out, so they require a commit. P7's check forbids it.
 
 | Option | What it breaks |

@@ -19,6 +19,6 @@ The node then failed to start.
 **Fix.** `list_matching_paths` takes a regular expression for the whole name, and each listing passes the names that its own code
 creates. Other entries are neither read nor removed.
 
-**Cost.** None. An erasure does not cover an operator's copies, which docs/erasure.md now says.
+**Cost.** None. An erasure does not cover an operator's copies, which docs/how-to/erasure.md now says.
 
 **Test.** `tests/erasure/test_unrelated_files.py` plants files, directories and dangling links in every server's directories.

@@ -34,7 +34,7 @@ class Section(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True, omi
 
 
 class Settings(Section, kw_only=True, frozen=True):
-    """Consortium-wide settings, described in docs/configuration.md."""
+    """Consortium-wide settings, described in docs/reference/configuration.md."""
 
     min_coverage: Annotated[float, Meta(gt=0, le=1)] = 0.9
     round_interval_s: Seconds = 21_600

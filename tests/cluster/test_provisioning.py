@@ -1,4 +1,4 @@
-"""The steps of docs/deployment.md, with one directory per organisation."""
+"""The steps of docs/how-to/deployment.md, with one directory per organisation."""
 
 import shutil
 import time

@@ -1,1 +1,1 @@
-"""Black-box check of the guarantees under faults. See docs/guarantees.md."""
+"""Black-box check of the guarantees under faults. See docs/reference/guarantees.md."""

@@ -1,4 +1,4 @@
-"""Checks the guarantees under faults. The exit code is 1 if a check fails. See docs/guarantees.md."""
+"""Checks docs/reference/guarantees.md under faults. The exit code is 1 if a check fails."""
 
 import argparse
 import asyncio

@@ -1,4 +1,4 @@
-"""docs/configuration.md lists exactly the fields of the configuration files, with their defaults."""
+"""docs/reference/configuration.md lists exactly the configuration fields, with their defaults."""
 
 import json
 import re
@@ -10,7 +10,7 @@ import pytest
 from tenbridge import config
 from tenbridge.cluster import descriptions
 
-DOCUMENT = (Path(__file__).parents[2] / "docs/configuration.md").read_text()
+DOCUMENT = (Path(__file__).parents[2] / "docs/reference/configuration.md").read_text()
 
 TYPES_BY_HEADING = {
     "Settings": [config.Settings],

@@ -1,4 +1,4 @@
-"""A bank joins and leaves a real consortium under load, by the procedure in docs/deployment.md."""
+"""A bank joins and leaves a real consortium under load, by the procedure in docs/how-to/deployment.md."""
 
 import shutil
 from contextlib import contextmanager

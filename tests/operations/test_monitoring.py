@@ -57,7 +57,7 @@ def test_every_metric_in_the_rules_dashboard_and_docs_is_exported(cluster):
     cluster.kill(*cluster.list_names("node", "site-02"))
     assert wait_until(lambda: cluster.create_client().search("invoice")).missing_sites
     cluster.create_coordinator_client().roll_back_model(1)
-    files = [*ROOT.glob("deploy/*"), ROOT / "docs/runbook.md", ROOT / "docs/operations.md"]
+    files = [*ROOT.glob("deploy/*"), ROOT / "docs/how-to/runbook.md", ROOT / "docs/how-to/operations.md"]
     expected_names = {name for path in files for name in re.findall(r"\btenbridge_\w+", path.read_text())}
     state = cluster.state
     urls = (state.sites[0].gateway_urls[0], state.coordinator.urls[0])
@@ -74,7 +74,7 @@ def test_every_metric_in_the_rules_dashboard_and_docs_is_exported(cluster):
 def test_every_alert_has_a_runbook_section():
     rules = RULES_FILE.read_text()
     alerts = re.findall(r"- alert: (\w+)", rules)
-    assert re.findall(r"^### (\w+)$", (ROOT / "docs/runbook.md").read_text(), re.MULTILINE) == alerts
+    assert re.findall(r"^### (\w+)$", (ROOT / "docs/how-to/runbook.md").read_text(), re.MULTILINE) == alerts
     assert re.findall(r"runbook\.md#(\w+)", rules) == [alert.lower() for alert in alerts]
 
 

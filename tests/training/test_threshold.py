@@ -1,4 +1,4 @@
-"""The colluders and dropouts that docs/training.md states, and rounds while the members change."""
+"""The colluders and dropouts that docs/internals/training.md states, and rounds while the members change."""
 
 import re
 from datetime import timedelta
@@ -37,7 +37,7 @@ DOCUMENTED_ROWS = [
     DocumentedRow(*map(int, cells))
     for cells in re.findall(
         r"^\|" + r" (\d+) \|" * len(DocumentedRow._fields) + "$",
-        (Path(__file__).parents[2] / "docs/training.md").read_text(),
+        (Path(__file__).parents[2] / "docs/internals/training.md").read_text(),
         re.MULTILINE,
     )
 ]

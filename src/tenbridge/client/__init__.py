@@ -1,4 +1,4 @@
-"""The Python SDK, described in docs/sdk.md."""
+"""The Python SDK, described in docs/reference/sdk.md."""
 
 from tenbridge.client.coordinator import AsyncCoordinatorClient, CoordinatorClient
 from tenbridge.client.gateway import AsyncClient, Client

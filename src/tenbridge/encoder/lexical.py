@@ -1,6 +1,6 @@
 """The lexical part of a model version: consortium-wide term statistics, and the weight of BM25 in a score.
 
-`_native/terms_source/scored_text.c` defines a text's terms, and `docs/ranking.md` the score.
+`_native/terms_source/scored_text.c` defines a text's terms, and `docs/reference/ranking.md` the score.
 """
 
 from collections.abc import Sequence

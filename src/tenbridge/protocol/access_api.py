@@ -1,4 +1,4 @@
-"""JSON bodies of the access request routes, described in docs/access-requests.md."""
+"""JSON bodies of the access request routes, described in docs/how-to/access-requests.md."""
 
 from typing import Annotated, Any, Literal
 

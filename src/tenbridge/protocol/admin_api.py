@@ -1,4 +1,4 @@
-"""JSON bodies of the policy, token and audit routes, described in docs/access-control.md."""
+"""JSON bodies of the policy, token and audit routes, described in docs/how-to/access-control.md."""
 
 from datetime import datetime
 from typing import Annotated, Any, Literal

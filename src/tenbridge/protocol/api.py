@@ -1,4 +1,4 @@
-"""JSON bodies of the gateway's HTTP API, shared with the SDK and described in docs/api.md.
+"""JSON bodies of the gateway's HTTP API, shared with the SDK and described in docs/reference/api.md.
 
 Requests refuse unknown fields. Responses ignore them, so that an older client works with a newer gateway.
 """

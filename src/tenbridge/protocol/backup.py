@@ -1,4 +1,4 @@
-"""The backup format, which docs/backup.md describes, and the calls that read a site's shards.
+"""The backup format, which docs/how-to/backup.md describes, and the calls that read a site's shards.
 
 A backup is a sequence of frames. Each is a checksummed `Page`, and one HTTP response.
 """

@@ -1,4 +1,4 @@
-"""Forced erasure: the JSON bodies of its route, described in docs/erasure.md, and its call to the nodes."""
+"""Forced erasure (docs/how-to/erasure.md): the JSON bodies of its route, and its call to the nodes."""
 
 from typing import Annotated
 

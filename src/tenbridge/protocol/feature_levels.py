@@ -1,4 +1,4 @@
-"""Feature levels, which gate every change of a message, log command or stored record (docs/upgrades.md)."""
+"""Feature levels, which gate changes of messages, log commands and records (docs/how-to/upgrades.md)."""
 
 from collections.abc import Iterator
 from copy import copy

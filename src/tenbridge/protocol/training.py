@@ -1,4 +1,4 @@
-"""Federated rounds. The coordinator asks each site to run one step per phase; docs/training.md lists them."""
+"""Federated rounds (docs/internals/training.md). The coordinator asks each site to run one step per phase."""
 
 from enum import StrEnum
 from typing import Literal

@@ -1,4 +1,4 @@
-"""JSON bodies of the watch routes and of the webhook, described in docs/watches.md."""
+"""JSON bodies of the watch routes and of the webhook, described in docs/how-to/watches.md."""
 
 from typing import Annotated, Any, Literal
 

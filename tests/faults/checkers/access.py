@@ -55,7 +55,7 @@ def keeps_content(text, content):
 
 
 def get_next_state(phase, text, operation):
-    """Apply the table of states in docs/access-requests.md. `text` is the document's before `operation`."""
+    """Apply the states of docs/how-to/access-requests.md. `text` is the document's before `operation`."""
     state = phase.state
     if isinstance(operation, Write):
         if not operation.text or operation.is_private:

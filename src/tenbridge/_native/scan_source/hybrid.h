@@ -1,4 +1,4 @@
-/* Hybrid ranking: the inner product plus weighted BM25 (docs/ranking.md). Nothing here needs the GIL. */
+/* Hybrid ranking: the inner product plus weighted BM25 (docs/reference/ranking.md). Nothing here needs the GIL. */
 #pragma once
 
 #include "query_terms.h"

@@ -1,4 +1,4 @@
-/* Names of people and companies, in the spellings that docs/screening.md lists. No function here needs the GIL.
+/* Names of people and companies, in the spellings that docs/how-to/screening.md lists. No function here needs the GIL.
  *
  *   table = name_count:u64 Name[name_count] NameKey*
  *
