@@ -63,13 +63,22 @@ CALLER_COUNT = 48
 BATCH_SIZES = (1, 1, 2, 2, 4)
 BATCH_COUNT = 2_000
 LONG_USER_COUNT = 20
-# In a ring of seven zones, four are distant enough for a backup.
-BACKUP_SHARE = 4 / 7
+# From a site to each of seven zones. Four are distant enough for a backup, and two for urgent requests.
+ROUND_TRIPS_S = (0.005, 0.005, 0.005, 0.018, 0.018, 0.03, 0.03)
+MIN_BACKUP_ROUND_TRIP_S = 0.015
+FAN_OUT_SITE_COUNT = 39
+FAN_OUT_SAMPLE_COUNT = 5_000
 TIMEOUT_S = 0.95
 WARM_UP_S = 1.5
 PUT_THREAD_COUNT = 8
 
 _encode = msgspec.msgpack.Encoder().encode
+
+
+class Result(NamedTuple):
+    outcome: str
+    latency_s: float
+    round_trip_s: float
 
 
 class Window(NamedTuple):
@@ -118,9 +127,13 @@ class Exchange:
     """`outcome` is "answered" or the reason of the first copy's failure."""
 
     def __init__(
-        self, network: Network, peers: list, request: SiteRequest, tie_id: int, due_time: float
+        self, network: Network, peers: list, request: SiteRequest, round_trip_s: float, due_time: float
     ) -> None:
         self.due_time, self.latency_s, self.outcome = due_time, TIMEOUT_S, "timeout"
+        self.round_trip_s, tie_id = round_trip_s, int.from_bytes(os.urandom(7))
+        # Earlier builds lack the field.
+        if round_trip_s == max(ROUND_TRIPS_S) and hasattr(request, "is_urgent"):
+            request = replace(request, is_urgent=True)
         self._query_count, self._calls = len(request.batch.limits), []
         with network.flusher:
             for index, peer in enumerate(peers):
@@ -140,21 +153,20 @@ class Exchange:
             (peer.forget_call if index else peer.cancel_call)(call_id)
 
 
-async def send_requests(
-    networks: list[Network], requests: list[SiteRequest], window: Window
-) -> list[tuple[str, float]]:
+async def send_requests(networks: list[Network], requests: list[SiteRequest], window: Window) -> list[Result]:
     generator, exchanges, due_time = random.Random(window.seed), [], window.start_time - WARM_UP_S
     while due_time < window.end_time:
         # Polling gives arrivals that are finer than the event loop's timers.
         await asyncio.sleep(0)
         if due_time <= time.monotonic():
-            network, copy_count = generator.choice(networks), 1 + (generator.random() < BACKUP_SHARE)
+            network, round_trip_s = generator.choice(networks), generator.choice(ROUND_TRIPS_S)
+            copy_count = 1 + (round_trip_s > MIN_BACKUP_ROUND_TRIP_S)
             peers = generator.sample(network.get_site(SITE).peers, copy_count)
-            tie_id = int.from_bytes(os.urandom(7))
-            exchanges.append(Exchange(network, peers, generator.choice(requests), tie_id, due_time))
+            exchanges.append(Exchange(network, peers, generator.choice(requests), round_trip_s, due_time))
             due_time += generator.expovariate(window.rate)
     await asyncio.sleep(TIMEOUT_S)
-    return [(each.outcome, each.latency_s) for each in exchanges if each.due_time >= window.start_time]
+    measured = [each for each in exchanges if each.due_time >= window.start_time]
+    return [Result(each.outcome, each.latency_s, each.round_trip_s) for each in measured]
 
 
 def run_load_process(
@@ -201,9 +213,14 @@ def read_usage(pids: list[int], meter_directory: Path) -> Counter[str]:
     return usage
 
 
-def format_window(
-    rate: float, duration_s: float, usage: Counter[str], results: list[tuple[str, float]]
-) -> str:
+def estimate_fan_out(results: list[Result]) -> np.ndarray:
+    """Return the p50 and p90 in ms of the last reply, if every site were an independent copy of this one."""
+    times_ms = [1_000 * (each.round_trip_s + each.latency_s) for each in results]
+    samples_ms = np.random.default_rng(0).choice(times_ms, (FAN_OUT_SAMPLE_COUNT, FAN_OUT_SITE_COUNT))
+    return np.percentile(samples_ms.max(axis=1), [50, 90])
+
+
+def format_window(rate: float, duration_s: float, usage: Counter[str], results: list[Result]) -> str:
     """`cpu_us` is `loop_us` and `threads_us` without `scan_us`, for each exchange that was sent."""
     usage["cpu_us"] = usage["loop_us"] + usage["threads_us"] - usage["scan_us"]
     parts = [f"rate={rate:.0f}"]
@@ -211,10 +228,11 @@ def format_window(
         f"{name}={usage[name] / len(results):.0f}" for name in ("cpu_us", "scan_us", "loop_us", "threads_us")
     ]
     parts.append(f"switches={usage['switches'] / len(results):.1f}")
-    for outcome in sorted({outcome for outcome, _ in results}):
-        latencies_ms = [1_000 * latency_s for each, latency_s in results if each == outcome]
+    for outcome in sorted({each.outcome for each in results}):
+        latencies_ms = [1_000 * each.latency_s for each in results if each.outcome == outcome]
         percentiles = "/".join(f"{value:.1f}" for value in np.percentile(latencies_ms, [50, 99, 99.9]))
         parts.append(f"{outcome}={len(latencies_ms) / duration_s:.1f}/s({percentiles}ms)")
+    parts.append("fan_out={:.1f}/{:.1f}ms".format(*estimate_fan_out(results)))
     return " ".join(parts)
 
 

@@ -6,7 +6,9 @@ repository on their PYTHONPATH: for example, "duplicate_requests set_batch_inter
 
 import ctypes
 import math
+import os
 import struct
+import time
 
 from tenbridge.audit import log
 from tenbridge.fanout import routing
@@ -113,7 +115,24 @@ def set_group_commit_interval(interval_s: float) -> None:
 
 
 def start_backups_before_the_audit_write() -> None:
-    log.AuditLog.estimate_flush_time = lambda audit: 0.0
+    log.AuditLog.estimate_flush_time = lambda audit, is_urgent: 0.0
+
+
+def ignore_urgency() -> None:
+    """Every record waits for the group commit's interval. journal/audit-waits.md has this and the next."""
+    request_flush, estimate_flush_time = log.AuditLog.request_flush, log.AuditLog.estimate_flush_time
+    log.AuditLog.request_flush = lambda audit, is_urgent=False: request_flush(audit)
+    log.AuditLog.estimate_flush_time = lambda audit, is_urgent: estimate_flush_time(audit, False)
+
+
+def skip_node_audit_wait() -> None:
+    """A node sends hits before their record is durable, so a crash can lose the record of a disclosure."""
+    log.AuditLog.call_after_flush = lambda audit, mark, timeout_s, callback: callback()
+
+
+def set_sync_time(duration_s: float) -> None:
+    """Not an alternative: it emulates a disk with a constant time per fdatasync, which saves nothing."""
+    os.fdatasync = lambda descriptor: time.sleep(duration_s)
 
 
 def hedge_running_scans() -> None:

@@ -395,6 +395,26 @@ def test_only_distant_sites_get_a_backup_which_can_answer_for_them(run_scenario)
     run_scenario(scenario)
 
 
+@pytest.mark.parametrize(("far_round_trip_s", "is_distant"), [(30, True), (0.005, False)])
+def test_only_the_farthest_sites_and_second_attempts_are_urgent(run_scenario, far_round_trip_s, is_distant):
+    async def scenario(gateway):
+        answer, near_flags = gateway.answer, []
+
+        def fail_once(request):
+            near_flags.append(request.is_urgent)
+            return answer("site-01", request) if len(near_flags) > 1 else UnreachableError("down")
+
+        for peer in gateway.network.sites["site-01"]:
+            peer.round_trip_s, peer.handler = far_round_trip_s / 3, fail_once
+        for peer in gateway.network.sites["site-02"]:
+            peer.round_trip_s = far_round_trip_s
+        assert not (await gateway.search()).missing_sites
+        assert near_flags[:2] == [False, is_distant]
+        assert {request.is_urgent for request in gateway.list_requests("site-02")} == {is_distant}
+
+    run_scenario(scenario)
+
+
 def test_backup_is_not_awaited_and_its_node_is_asked_last(run_scenario):
     async def scenario(gateway):
         answer, requests = gateway.answer, []

@@ -99,10 +99,10 @@ class Node:
         )
         SearchService(self.network, consortium, self, None, self, self, BackgroundBudget())
 
-    def request_flush(self):
+    def request_flush(self, is_urgent):
         return len(self.audit_records)
 
-    def estimate_flush_time(self):
+    def estimate_flush_time(self, is_urgent):
         return 0.0
 
     def call_after_flush(self, mark, timeout_s, callback):
@@ -461,6 +461,19 @@ def test_hits_get_their_documents_while_the_site_waits_for_a_slow_node(
         node.check_reply(reply := await call.future)
         fast_ids = set(node.expected_ids).intersection(node.shards.ids[0])
         assert fast_ids and set(reply.hits.documents or ()) == (fast_ids if is_peer_slow else set())
+
+    run_scenario(scenario)
+
+
+@pytest.mark.parametrize(("is_urgent", "is_backup"), [(False, False), (True, False), (False, True)])
+def test_record_of_an_urgent_request_or_a_backup_is_urgent(run_scenario, is_urgent, is_backup):
+    async def scenario(node):
+        flags = []
+        node.request_flush = flags.append
+        batch = QueryBatch(1, "digest-1", QUERY.tobytes(), (10,), SearchOptions())
+        request = SiteRequest(batch, tie=Tie(1, "site-00-node-1", is_backup), is_urgent=is_urgent)
+        node.check_reply(await node.network.start_incoming_call(SEARCH_SITE, request, "site-01", 30).future)
+        assert flags == [is_urgent or is_backup]
 
     run_scenario(scenario)
 

@@ -10,6 +10,7 @@ import fcntl
 import logging
 import math
 import os
+import queue
 import threading
 import time
 from abc import ABC, abstractmethod
@@ -33,8 +34,10 @@ from tenbridge.service import TaskSet
 logger = logging.getLogger(__name__)
 
 FLUSH_INTERVAL_S = 1.0
-# The time between the starts of two blocks under load, each of which costs about 0.4 ms of CPU.
+# A record that is not urgent waits this long after the start of a block, which costs about 0.4 ms of CPU.
 GROUP_COMMIT_INTERVAL_S = 0.005
+# Waking the writer thread costs less than submitting it again.
+THREAD_IDLE_TIMEOUT_S = 0.05
 RETENTION_INTERVAL_S = 60.0
 # A write that takes longer counts as failed until it ends.
 WRITE_TIMEOUT_S = 30.0
@@ -160,13 +163,16 @@ class AuditLog(AuditRecorder):
         self._page_starts = PageStarts()
         # Searches wait for the writes, which therefore must not queue behind other threads' work.
         self._executor = ThreadPoolExecutor(1, "audit")
-        # Guards the pending records and the flags below, which the event loop shares with that thread.
+        # Guards the pending records and the state below, which the event loop shares with that thread.
         self._lock = threading.Lock()
-        self._is_write_requested = self._is_pause_requested = self._is_thread_running = False
+        self._is_thread_running = False
+        self._wake_signals: queue.SimpleQueue[None] = queue.SimpleQueue()
+        # When the next block must start, and when the thread reads that value without a signal.
+        self._due_time, self._wake_time = math.inf, 0.0
         # A mark is a count of the records since the start.
         self._last_mark = self._started_mark = self._durable_mark = 0
         self._write_start_time = math.inf
-        self._next_write_time = self._typical_write_s = 0.0
+        self._interval_end_time = self._typical_write_s = 0.0
         self._stall_end_time = -math.inf
         self._flushes: list[tuple[int, asyncio.Future[None]]] = []
         self._waiters: list[_Waiter] = []
@@ -188,32 +194,37 @@ class AuditLog(AuditRecorder):
 
     async def flush(self) -> None:
         """A cancelled call still completes its write."""
-        if not self.is_durable(mark := self.request_flush(expects_more=False)):
+        if not self.is_durable(mark := self.request_flush(is_urgent=True)):
             future = asyncio.get_running_loop().create_future()
             self._flushes.append((mark, future))
             await future
 
-    def request_flush(self, expects_more: bool = True) -> int:
-        """Start writing all earlier records, and return their mark.
+    def request_flush(self, is_urgent: bool = False) -> int:
+        """Have all earlier records written, and return their mark.
 
-        The next block waits for `GROUP_COMMIT_INTERVAL_S` if this one has several records, or `expects_more`.
+        Their block waits only for the write in progress if `is_urgent`, and otherwise also for
+        `GROUP_COMMIT_INTERVAL_S` from the previous block's start.
         """
         with self._lock:
-            if self._last_mark > self._started_mark and not self._is_write_requested:
-                self._is_write_requested, self._is_pause_requested = True, expects_more
-                self._loop = asyncio.get_running_loop()
+            due_time = 0.0 if is_urgent else self._interval_end_time
+            if due_time < self._due_time and self._last_mark > self._started_mark:
+                self._due_time, self._loop = due_time, asyncio.get_running_loop()
                 if not self._is_thread_running:
                     self._is_thread_running = True
                     self._executor.submit(self._write_blocks)
                     self._schedule_write_check(read_clock())
+                elif due_time < self._wake_time:
+                    self._wake_time = 0.0
+                    self._wake_signals.put(None)
             return self._last_mark
 
     def is_durable(self, mark: int) -> bool:
         return mark <= self._durable_mark
 
-    def estimate_flush_time(self) -> float:
+    def estimate_flush_time(self, is_urgent: bool) -> float:
         """Return how long a record waits if it has just missed a block, while the disk is not slow."""
-        return max(GROUP_COMMIT_INTERVAL_S, self._typical_write_s) + self._typical_write_s
+        write_s = self._typical_write_s
+        return write_s + (write_s if is_urgent else max(GROUP_COMMIT_INTERVAL_S, write_s))
 
     def call_after_flush(self, mark: int, timeout_s: float, callback: Callable[[], object]) -> None:
         """Call `callback` once `mark` is durable, its write has failed or the timeout has passed.
@@ -295,42 +306,52 @@ class AuditLog(AuditRecorder):
         self.write_failure = cause
 
     def _write_blocks(self) -> None:
-        """Runs in the thread while writes are requested, so that a busy event loop need not wake it."""
-        record_count = 0
+        """Runs in the thread, and ends after `THREAD_IDLE_TIMEOUT_S` without a request."""
+        record_count, end_time = 0, read_clock() + THREAD_IDLE_TIMEOUT_S
         while True:
-            # After a block with one record, a further request is too unlikely to be worth a wake-up.
-            is_busy = self._is_write_requested or record_count > 1
-            if is_busy and (delay_s := self._next_write_time - read_clock()) > 0:
-                time.sleep(delay_s)
             with self._lock:
-                if not self._is_write_requested:
-                    self._is_thread_running = False
-                    return
-                if not is_busy:
-                    continue
-                self._is_write_requested, self._started_mark = False, self._last_mark
-                record_count, byte_count = self._pending_count, len(self._pending)
-                needs_pause = record_count > 1 or self._is_pause_requested
-                # A MessagePack array32 header, followed by the encoded records.
-                payload = b"\xdd" + record_count.to_bytes(4) + self._pending
-            mark, error = self._started_mark, None
+                now, wake_time = read_clock(), self._due_time
+                if wake_time == math.inf:
+                    if now >= end_time:
+                        self._is_thread_running, self._wake_time = False, 0.0
+                        return
+                    # After a block with several records, a further request is likely, and needs no signal.
+                    is_busy = record_count > 1 and now < self._interval_end_time
+                    wake_time = self._interval_end_time if is_busy else end_time
+                self._wake_time = wake_time if wake_time > now else 0.0
+            if wake_time > now:
+                with contextlib.suppress(queue.Empty):
+                    self._wake_signals.get(timeout=wake_time - now)
+            else:
+                record_count = self._write_block()
+                end_time = read_clock() + THREAD_IDLE_TIMEOUT_S
+
+    def _write_block(self) -> int:
+        """Write the pending records, and return their number."""
+        with self._lock:
             self._write_start_time = start_time = read_clock()
-            self._next_write_time = start_time + GROUP_COMMIT_INTERVAL_S * needs_pause
-            try:
-                if record_count:
-                    self._writer.append_block(payload, time.time())
-            except Exception as failure:
-                error = failure if isinstance(failure, OSError) else OSError(errno.EIO, repr(failure))
-            self._write_start_time, duration_s = math.inf, read_clock() - start_time
-            with self._lock:
-                if error is None:
-                    del self._pending[:byte_count]
-                    self._pending_count -= record_count
-                    self._durable_mark = mark
-                self._started_mark = self._durable_mark
-            # The event loop raises RuntimeError once it is closed.
-            with contextlib.suppress(RuntimeError):
-                self._loop.call_soon_threadsafe(self._finish_write, mark, error, duration_s)
+            self._due_time, self._interval_end_time = math.inf, start_time + GROUP_COMMIT_INTERVAL_S
+            self._started_mark = mark = self._last_mark
+            record_count, byte_count = self._pending_count, len(self._pending)
+            # A MessagePack array32 header, followed by the encoded records.
+            payload = b"\xdd" + record_count.to_bytes(4) + self._pending
+        error = None
+        try:
+            if record_count:
+                self._writer.append_block(payload, time.time())
+        except Exception as failure:
+            error = failure if isinstance(failure, OSError) else OSError(errno.EIO, repr(failure))
+        self._write_start_time, duration_s = math.inf, read_clock() - start_time
+        with self._lock:
+            if error is None:
+                del self._pending[:byte_count]
+                self._pending_count -= record_count
+                self._durable_mark = mark
+            self._started_mark = self._durable_mark
+        # The event loop raises RuntimeError once it is closed.
+        with contextlib.suppress(RuntimeError):
+            self._loop.call_soon_threadsafe(self._finish_write, mark, error, duration_s)
+        return record_count
 
     def _finish_write(self, mark: int, error: OSError | None, duration_s: float) -> None:
         self.is_slow = duration_s > _get_slow_duration()

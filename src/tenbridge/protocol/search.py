@@ -238,6 +238,7 @@ class SiteRequest(Struct, frozen=True, array_like=True, gc=False):
     `origins` is an encoded list of `audit.QueryOrigin`, one per query.
     `record_sequence` is that of the record from which the gateway took the members.
     `min_policy_revision` is the site's closure revision in that record.
+    A request `is_urgent` if its reply is likely to be the batch's last, so that any wait delays the user.
     """
 
     batch: QueryBatch
@@ -246,6 +247,7 @@ class SiteRequest(Struct, frozen=True, array_like=True, gc=False):
     tie: Tie | None = None
     record_sequence: int | None = None
     min_policy_revision: int = 0
+    is_urgent: bool = False
 
 
 class SiteReply(Struct, frozen=True, array_like=True, gc=False):

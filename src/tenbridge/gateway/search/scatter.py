@@ -87,7 +87,8 @@ class Scatter(FlatFanout[SiteReply]):
         self.replies: dict[str, SiteReply] = {}
         self._reply_event: asyncio.Event | None = None
         self._closure_revisions = dict(record.closure_revisions)
-        self._bodies: dict[tuple[bool, bool, int], bytes] = {}
+        self._bodies: dict[tuple[bool, bool, int, bool], bytes] = {}
+        self._urgent_round_trip_s = math.inf
         self._is_superseded = False
         # They replace the request's batch at some sites.
         self.site_batches: dict[str, QueryBatch] = {}
@@ -102,6 +103,8 @@ class Scatter(FlatFanout[SiteReply]):
         """
         routes, metrics = self._context.routes, self._context.metrics
         routes.update_distances(self.start_time)
+        if sends_backups:
+            self._urgent_round_trip_s = routes.urgent_round_trip_s
         with routes.network.flusher:
             backup_count = self.start_calls(
                 routes.list_farthest_first(self._record.members),
@@ -143,10 +146,14 @@ class Scatter(FlatFanout[SiteReply]):
     def encode_request(self, site: str, tie: Tie | None) -> bytes:
         """Requests without a tie are mostly equal, and share their bytes."""
         request, versions = self._request, self._context.versions
-        variant = is_probed, lacks_record, policy_revision = (
+        # A second attempt has used up the slack of a near site.
+        routes, is_repeated = self._context.routes, site in self.subrequests
+        round_trip_s = routes.max_round_trip_s if is_repeated else routes.round_trips_s[site]
+        variant = is_probed, lacks_record, policy_revision, is_urgent = (
             self._searched_sites is not None and site not in self._searched_sites,
             versions.site_versions.get(site, 0) < request.batch.version,
             self._closure_revisions.get(site, 0),
+            round_trip_s > self._urgent_round_trip_s,
         )
         is_shared = tie is None and site not in self.site_batches
         if is_shared and (body := self._bodies.get(variant)):
@@ -155,7 +162,7 @@ class Scatter(FlatFanout[SiteReply]):
         batch, origins = (create_probe(self._record), b"") if is_probed else (batch, request.origins)
         signed = versions.signed_record if lacks_record else None
         body = encode_message(
-            SiteRequest(batch, signed, origins, tie, self._record.sequence, policy_revision)
+            SiteRequest(batch, signed, origins, tie, self._record.sequence, policy_revision, is_urgent)
         )
         if is_shared:
             self._bodies[variant] = body

@@ -22,6 +22,8 @@ from tenbridge.transport.network import Network
 MIN_SITE_HEDGE_DELAY_S = 2 * MIN_SHARD_HEDGE_DELAY_S
 # A backup costs two more messages per batch, so it must save a stalled search at least this much.
 MIN_BACKUP_GAIN_S = 0.01
+# A site that is this much nearer than the farthest has time to let its audit record wait for a shared block.
+MIN_SLACK_S = 0.01
 DISTANCE_INTERVAL_S = 1.0
 PING_CYCLE_S = 15.0
 PING_STEP_COUNT = 15
@@ -50,6 +52,8 @@ class SiteRoutes:
         self.max_round_trip_s = 0.0
         # A request to a farther node needs a backup.
         self.backup_round_trip_s = math.inf
+        # A request to a farther site is urgent. Where all sites are near, a node's CPU time matters more.
+        self.urgent_round_trip_s = math.inf
         for site in consortium.sites:
             self.update_route(site.name)
 
@@ -84,6 +88,8 @@ class SiteRoutes:
         min_gain_s = max(self.policy.min_delay_s, MIN_BACKUP_GAIN_S)
         self.max_round_trip_s = max(self.round_trips_s.values())
         self.backup_round_trip_s = max(self.max_round_trip_s / 2, min_gain_s)
+        is_distant = self.max_round_trip_s > min_gain_s
+        self.urgent_round_trip_s = self.max_round_trip_s - MIN_SLACK_S if is_distant else math.inf
 
     def list_farthest_first(self, sites: tuple[str, ...]) -> list[tuple[str, Route]]:
         if (routes := self._farthest_first.get(sites)) is None:

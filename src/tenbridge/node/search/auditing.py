@@ -48,9 +48,9 @@ class AuditedSearch:
         except UnavailableError:
             result = ShardReply(failure="incomplete")
         timeout_s = RECORD_WAIT_FRACTION * (call.deadline - read_clock())
-        audit.call_after_flush(
-            audit.request_flush(), timeout_s, partial(call.run_handler, send_reply, result)
-        )
+        tie = self._request.tie
+        mark = audit.request_flush(self._request.is_urgent or (tie is not None and tie.is_backup))
+        audit.call_after_flush(mark, timeout_s, partial(call.run_handler, send_reply, result))
 
     def cancel(self, stop_search: Callable[[], object] = lambda: None) -> None:
         stop_search()

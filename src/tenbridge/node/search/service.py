@@ -126,7 +126,7 @@ class SearchService:
             start = partial(self._search_site, call, request, routes)
             on_drop = partial(self._record_dropped_request, call, request)
             # The partner cancels the backup with its reply, which waits for an audit record.
-            delay_s = routes.estimate_hedge_time(batch) + self._audit.estimate_flush_time()
+            delay_s = routes.estimate_hedge_time(batch) + self._audit.estimate_flush_time(request.is_urgent)
             self._backups.hold_backup(call, request.tie, delay_s, start, on_drop)
         else:
             self._search_site(call, request, routes)
