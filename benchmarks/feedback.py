@@ -1,4 +1,4 @@
-"""Prints nDCG@10 of held-out queries after rounds on feedback alone; see docs/internals/training.md.
+"""Prints nDCG@10 of held-out queries after rounds on feedback alone; see docs/how-to/train.md.
 
 python -m benchmarks.feedback DATA_DIRECTORY [--only-relevant]
 

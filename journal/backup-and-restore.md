@@ -50,7 +50,7 @@ checksum, because the read stopped at the end of the file. The length is now com
 | Hazard | Protection |
 |---|---|
 | The site serves a version that it had retired, or accepts a used version number ([P5, P6](../docs/reference/guarantees.md)) | The plan takes the rollout record, reserved numbers and manifests from the leading coordinator. It refuses while a node of the site answers. The site [does not vote](../docs/internals/versions.md#sites-that-lost-state) until a coordinator has repaired it. |
-| A disk from before the restore returns, with other documents under the same row numbers | The plan starts a [generation](../docs/how-to/backup.md#generations) of every shard, so that disk never votes or serves. Status names it; replace it. |
+| A disk from before the restore returns, with other documents under the same row numbers | The plan starts a [generation](../docs/how-to/backup.md#reopen-the-site) of every shard, so that disk never votes or serves. Status names it; replace it. |
 | `install` reaches no replica of some shard | Those nodes stop serving when a restored node reaches them, which it tries four times a second. Status names them; install the backup there. |
 | Former hosts start again, and a bank still has their addresses | The rollout record names the restore, and they refuse every bank that has this record. Reopening waits for that record. |
 | The backup's model versions have another signing key | The plan refuses. Use `backup restore`. |

@@ -97,3 +97,83 @@ Finding a query's identifiers takes two passes now, and went from 4.2–7.6 µs 
 
 A comparison with c6df0b5 on 60,000 random pairs of adjacent values lost no term hit. It lost 18 query hits, each to a possible key: parts of a run after `+500`, `001`
 or a phone number. Among them were card numbers that pass the Luhn check, which are exact again.
+
+## Identifiers as implemented
+
+### Identifiers
+
+Put an account or phone number in the query. The response then has these fields, and its `hits` are unaffected.
+
+| Field | Content |
+|---|---|
+| `identifiers` | The identifiers that were recognised |
+| `identifier_hits` | The top k documents with any of them in their text or [metadata](../docs/reference/filters.md#identifiers-in-metadata), or an empty list. All conditions and `group_by` apply. |
+| `identifier_sites` | Every searched site with such a document, and its `document_count`, whatever `k` is |
+
+An identifier has at least six letters and digits, including four digits. Its first 40 characters in 12 groups are searched, after [normalisation](../docs/reference/filters.md#normalisation).
+Spaces, dashes (also `ー` between digits), dots, slashes, underscores and an area code's brackets do not matter.
+
+| Query | Finds | Because |
+|---|---|---|
+| `123456789012` | `1234 5678 9012`, `123.456.789/012`, `ACC123456789012`, `123456789012EUR` | |
+| `5678 9012` | `1234 5678 9012` | A document matches by any consecutive groups, a query only as a whole |
+| `GB29 NWBK 6016 1331 9268 19 5000` | `gb29nwbk60161331926819` | An IBAN ends at its country's length. Unless its checksum is valid, words and dates within that length are also read as such. Four groups of four digits count alone if they pass the Luhn check |
+| `+44 7700 900123` | `07700 900123`, `+44 (0)7700 900123`, `(+44) 7700 900123`, and the reverse | A country code stands for the trunk prefix: 0, or none with `+1`, 8 with `+7` and 06 with `+36`. Only a query with `+` also finds `00447700900123` and `004407700900123`. |
+| `+49 (0)30 12345678` | Not `+49 40 12345678` or `12345678` | No part of an international number counts alone |
+| `0044 7700 900123` | `00447700900123`, but not `+44 7700 900123` or `07700 900123` | `00` may pad an account number, so those are [possible matches](../docs/reference/filters.md#possible-matches) |
+| `31926819`, `60161331926819` | `GB29NWBK60161331926819` | An IBAN contains its account number, with and without leading zeros, and the digits of its bank code and account together |
+| `161803398874EUR` | `161803398874` | An attached currency also counts as a separate word |
+| `030/12345678` | `(030) 12345678`, but not `040/12345678` or `12345678` alone | A leading 0 with one to three more digits, before eight digits, is an area code. |
+| `A123456(7)` | `A1234567`; `A123456`, and so `A123456(8)` | One character in brackets may be a check digit or a footnote |
+| `IBANNL91ABNA0417164300` | `NL91 ABNA 0417 1643 00`, and the reverse | `IBAN` is split off. Any other word that touches an identifier's letters is a part of it. |
+| `ACC-00481516` | `ACC 00481516`, but not `00481516` alone | Up to four letters after or before a dash are part of it |
+| `1234567890 2024`, `2024/1234567890` | `1234567890` | Among other numbers, a part with eight or more digits also counts alone. Dashes do not separate parts. |
+| `1234 5678 9012 500 EUR`, `1234 5678 9012 9,500.00` | `1234 5678 9012` | A currency or separators mark an amount |
+| `$500 1234 5678 9012`, `(1) 1234 5678 9012`, `FY24 1234 5678 9012` | `1234 5678 9012` | What stands beside an amount, a list marker or a word with letters also counts alone |
+| `1234 5678 9012 2024` | Not `1234 5678 9012` | Short groups form one identifier; separate them with a comma or a word. Lines also count alone if two of them have nine or more digits. |
+| `1250000` | `$1,250,000.00`, but not `12500.00` | An [amount](../docs/reference/filters.md#terms) with six or more digits before its fraction is an identifier |
+| `192.168.1.10` | Not `192.168.11.0` | The dots of an IPv4 address matter |
+| `2024-03-15`, `15.03.24` | Nothing | A date is not an identifier |
+
+If nothing holds an identifier whose first or last group may be a separate value, the response has the [notice](../docs/reference/filters.md#notices)
+`ambiguous_identifier`. So have the hits of an identifier with a character in brackets.
+
+For an e-mail address or a smaller amount, use `terms`; for a name, [`names`](../docs/how-to/screening.md#names).
+
+#### Identifiers in metadata
+
+Your own site is searched in every field, and another site in the fields that it releases at that moment.
+Each string or number is read as a separate text, also in lists and nested objects, with two exceptions:
+
+- An ISO 8601 date or time is no identifier, nor are the digits after a number's decimal point.
+- A UUID is found only as a whole.
+
+A term that is one identifier or e-mail address also matches metadata. Words, phrases, dates and smaller amounts match only the text; use a [filter](../docs/reference/filters.md#filters) for fields.
+
+### Notices
+
+A response has `notices`, a list of `{"code", "detail"}`, if a part of the request could not match as typed or had
+no effect. With a notice, an empty list of hits does not prove that there is no match.
+
+| `code` | Cause | Example |
+|---|---|---|
+| `possible_match` | The named sites hold a [possible match](../docs/reference/filters.md#possible-matches), which is no hit | `ACC161803398874` for `161803398874`; `["A2", 8]` for the text `8` |
+| `unknown_field` | No document of the named sites has the field | `knid` for `kind` |
+| `type_mismatch` | No alternative has a type that the field holds, or a range or date skips the field's other types | `{"gte": 2024}` on dates; `{"gte": 9000}` on a CSV column loaded without `--number`; `81` on text |
+| `other_spelling` | The field holds the string in another [normal form](../docs/reference/filters.md#normalisation), as with an invisible character, or with other spaces, ASCII punctuation or padding zeros | `Fraud` for `fraud`; `9000` for the text `9,000.00` |
+| `literal_value` | There are no hits, and a value for a text field has a space or symbol, which may be meant as a list or operator. Or one alternative is a text, which the field does not hold. | `aml/fraud`; `!=aml`; `["2024-01-31", "31.03.2024"]` on dates |
+| `rounded_number` | A number from 2^53 on has a fraction or an exponent, so it is rounded | `6222020000123456789.00` over HTTP |
+| `phrase_required` | `terms` requires two or more of the query's quoted phrases, or one beside other words | `"55779911" "55779922"`; quoted speech in a pasted text |
+| `quotes_ignored` | The query has a quoted phrase, and there are no `terms` | |
+| `no_words` | The query has no letter or digit, and there are no `terms` | `???` |
+| `no_scored_words` | A hybrid search without `terms` has only stop words. Require them as a phrase. | The name `An Do` |
+| `operator_ignored` | The query or a term has `AND`, `OR`, `NOT` or `-word` outside quotes | `--term 'cash OR cheque'` |
+| `wildcard_ignored` | The query, a term or a filter value has `*` beside a letter or digit | `Kuznets*` |
+| `ambiguous_identifier` | An [identifier](../docs/reference/filters.md#identifiers) has another reading, which may explain the hits or their absence | `ACC-00481516` without a holder |
+| `not_grouped` | The named sites have hits, but do not release `case_id` | |
+| `read_limit` | A phrase or grouping exceeds the [read limit](../docs/reference/filters.md#the-read-limit) at the named sites | |
+| `data_loss` | Your own site has lost data, and is not searched until it is [reopened](../docs/how-to/backup.md#reopen-the-site) | |
+| `min_coverage_ignored` | `min_coverage` is below the consortium's | |
+
+The first five depend on a site's documents. Another site derives them from its released fields and its shared
+documents only.

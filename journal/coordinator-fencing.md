@@ -69,3 +69,104 @@ If none of its manifests verifies, the registry is another consortium's, and all
 
 If the holders of an interrupted version answer, but its download keeps failing for 3 s or takes 10 s, the next leader abandons the version
 if a majority of sites lacks it. It waits otherwise.
+
+## Rollouts and recovery as implemented
+
+### Rollout
+
+1. The newest committed model becomes `building`. Models that arrive meanwhile wait.
+2. The coordinator activates it when every site is ready. After `rollout_timeout_s`, `ceil(site_count * min_coverage)` sites or the retirement quorum, whichever
+   is more, suffice, plus one spare if that still leaves a site out: 37 of 40 by default. It keeps waiting while a ready bank's searches need a late site for their coverage.
+3. Each site [fences and retires](majority-confirmation.md#the-rollout-as-implemented) the old version. Gateways rerun the affected searches under the new one.
+
+A late site is listed as missing in searches until it has built the active version. Its puts fail until its nodes have the weights, which they
+fetch from a coordinator or another member.
+
+Every search, also one with a site filter, needs a *confirmation quorum* to confirm that its version is current: a majority of the sites, or fewer
+if `min_coverage` requires fewer, but at least half. The *retirement quorum* intersects every such set. They are 21 and 20 of 40 sites.
+A gateway applies the higher of its own `min_coverage` and the coordinator's.
+
+After an upgrade during a rollout, searches need confirmations from the whole minimum coverage until every member has answered the new leader or the rollout ends.
+If a removal leaves fewer sites before then, they get 503 until it ends.
+
+### Routes
+
+All but the last row need the coordinator's token. A standby forwards requests to the leader. During a
+takeover, or without a registry, the answer is a retryable 503. Each `POST` accepts `Idempotency-Key`.
+
+| Route | Result |
+|---|---|
+| `POST /v1/rounds` | 202 `{"round": 4}`; 409 while one runs, except that it cancels the [round after the first load](../docs/how-to/train.md#run-a-round). The next scheduled round is `round_interval_s` after this one's start. |
+| `GET /v1/rounds/{round}` | `state` (`running`, `committed`, `failed`, [`unknown`](../docs/internals/versions.md#failed-and-unknown-outcomes)), `contributors`, [`statistics_contributors`, `training_skip_reason`](../docs/internals/training.md#the-two-sums), `model_version`, `phase`, `awaited_sites`, deadlines, `failure_reason` |
+| `GET /v1/rounds` | `{"rounds": [...]}` |
+| `GET /v1/models` | `active_version`, and each version's state and manifest |
+| `GET /v1/models/{version}/weights` | The safetensors file, fetched from a site if the coordinator lacks it |
+| `POST /v1/models` | Body: a safetensors model of up to 1 GiB. 202 `{"model_version": 9}`; 400 unless it loads and encodes to finite unit vectors of at most 1,024 dimensions |
+| `POST /v1/rollbacks` | Body: `{"version": 3}`. 202 `{"model_version": 9}`; 409 for a rejected version, or one above 1,024 dimensions |
+| `GET /v1/status` | `leader`, `record`, each site's builds, `estimated_remaining_s`, `blockers` in words, `running_round`, `next_round_time` |
+| `GET /livez`, `/readyz`, `/metrics`, `/openapi.json` | Local to each coordinator. `/readyz` succeeds while it leads or knows the leader. |
+
+`active_version` never goes backward, also in relation to search responses. The coordinator waits up to 2 s
+for a version that is released while no newer one is, and otherwise reports null. No model is then `active`:
+the record's version shows as `building` during a retirement, and as `committed` while too few sites answer.
+
+### Registry and failover
+
+The registry is a SQLite file for one coordinator, and etcd 3.4 or later for three. Give the coordinators
+their own etcd cluster: they compact its history. etcd's JSON gateway cannot map a certificate to a user,
+so access is controlled by `--client-cert-auth` alone.
+
+A standby takes over 3.5 s after the leader's last heartbeat. A leader also [resigns](#failover-as-implemented) if it cannot reach a majority of sites, cannot
+write, or has an outdated consortium file.
+
+The registry needs no backup: the leader rebuilds a lost, old or damaged one from a majority of sites, and keeps a damaged SQLite file as `registry.corrupt`.
+It replaces all entries of another consortium's registry.
+
+| Event | Effect |
+|---|---|
+| The leader fails during a round | The round commits if the next leader finds its manifest at a site, and fails otherwise. |
+| The leader fails during a rollout | Builds continue, and the next leader resumes. The rollout timeout and the schedule continue; the failover does not count, nor does a step of the clock. |
+| The registry is lost | Versions, weights, rounds and idempotency keys are recovered; for failed rounds, the last 1,024 keys. Round times and failure reasons are not; `skipped` versions show as `retired`; the rollout timeout and the schedule restart. |
+| A majority of sites is down | No round starts, no version commits, and no coordinator can take over. |
+
+#### Sites that lost state
+
+A site whose shard 0 has [lost writes or was restored from nothing](../docs/how-to/backup.md#reopen-the-site) is *recovering*. It counts toward no majority,
+confirms no search's version, and cannot be reopened until the leader has [repaired it](recovering-witnesses.md#recovery-as-implemented). That needs a majority of intact sites, or an answer from every site.
+Without an intact majority, nothing commits. `tenbridge status --coordinator` names the recovering and absent sites.
+
+Start or restore an absent site, with empty disks if need be, or [remove it](../docs/internals/versions.md#changing-the-members). Versions that only a removed site holds are lost.
+
+#### Full recovery
+
+A new leader that finds no intact majority, or none that holds the active version, reads every configured site. It publishes one rollback to the newest version
+with weights that is not above the last active one; failing that, to a later one or the untrained model. It activates the rollback at once, so sites without an index of those
+weights are missing until they have built one.
+
+The number is `max(highest + 1, Unix milliseconds)`, so the coordinator's clock must not be behind the previous full recovery.
+
+Versions that were building or waiting become `skipped`; roll back to one to use it. Versions whose weights no backup holds stay listed, and their download gets 503.
+Numbers of rounds that no site remembers are used again. An interrupted full recovery is repeated, with a further rollback.
+
+#### Failed and unknown outcomes
+
+Once a site has been sent a manifest, a later leader could find and commit it. So a leader that cannot store a model at a majority *abandons* its
+number, and reports a failure only after a majority has stored that decision.
+
+| Operation | Until then | Afterwards |
+|---|---|---|
+| Round | It ends as `unknown`. The SDK's `wait_for_round` and `round --wait` keep waiting. | `failed`, or `committed` if the registry was lost first |
+| Rollback, upload, or any `POST` whose leader fails | 503 `outcome_unknown` | Repeat it with the same `Idempotency-Key`, as the SDK does. It takes effect once. |
+
+A full recovery lists a failed operation's version, as `skipped`, only if a backup holds its manifest and no site has kept its abandonment.
+
+### Changing the members
+
+[deployment.md](../docs/how-to/deployment.md#a-bank-joins) has the steps. A removed site leaves at once. A new site joins when it has built the active version
+and stores all versions. Searches need the earlier number of confirmations, plus one per added site, [for seconds](membership-changes.md#quorums-during-a-change), or at worst until the newest model is active.
+
+Add fewer than half of the sites per reload. Half of the members can confirm a search, and no retirement reaches a removed one. So **a file that removes half of
+the members or more is refused**: a reload keeps the running file, and a coordinator that starts with it does not take over. Remove them in steps, and shut each
+step's sites down before the next. Of two members, none can be removed before a third has joined.
+
+The journal lists the [simulations](rollout-simulation.md#commands-and-times-of-release-010) that check these rules.

@@ -70,7 +70,7 @@ The consortium run was not repeated with this change.
 | Document database | At start, or by the read, write, compaction or snapshot that reaches the block | The database is quarantined and copied from a peer. See below. |
 | Vectors | At start, by each search, build or copy that reads them, and by a scan of the active version that takes 10 minutes, but runs at 1,024 to 8,192 rows/s per node | Damaged rows are copied from a peer or embedded again. The replica does not serve meanwhile. |
 | Search segment | At start. A running node searches a verified copy in memory. | Discarded and rebuilt. Its rows are scanned exactly meanwhile. |
-| Term segment | At start, and by each search, case deletion or merge that reads the block | [Built again](../docs/reference/filters.md#the-term-index) from the documents. |
+| Term segment | At start, and by each search, case deletion or merge that reads the block | [Built again](../docs/reference/filters.md#the-read-limit) from the documents. |
 | Weights | Whenever the file is loaded, backed up or downloaded; otherwise every 30 s for the active and building versions, and hourly, at 24 files per minute, for the others | Fetched again from a peer or a coordinator, which relays them from other sites. Loaded weights are a verified copy in memory. |
 
 A truncated vector file or term segment, or a page that the disk cannot read, is repaired in the same way. A node waits for all voters before it restarts,
@@ -84,3 +84,23 @@ A shard's only replica assigns the rows of a lost log tail again, so at every st
 | `pytest tests/storage/test_corruption.py` | Flipped bytes in every file of a database |
 | `pytest tests/process` | [P1 to P10](../docs/reference/guarantees.md) and the other failure scenarios, on real processes |
 | `pytest tests/process -m slow` | A replica frozen for 60 s; memory and disk over 50 rounds |
+
+## Quarantine and intervals as implemented
+
+The node restarts itself; after a failed read it first waits until all voters are connected. It renames the database to `documents/shard-N/corrupt-G`,
+copies a verified snapshot from the leader, and deletes the quarantined copy once it has caught up.
+
+If every replica of a shard is quarantined, the shard stays unavailable and the site is listed as missing. [Restore it](../docs/how-to/backup.md) from a backup.
+
+A shard's only replica is never quarantined, and fails the requests that read a damaged block. It stops, and deletes no table file, if it cannot open or update its
+database, or if that lacks entries that the log has discarded. If it loses the tail of its log, it [closes the site](../docs/how-to/backup.md#reopen-the-site).
+Every start of such a node removes its retired index, so a rollback afterwards embeds every row again.
+
+| Damage | Found | Repair |
+|---|---|---|
+| Shard log | At start, or on a read, which stops the node | The replica [catches up](../docs/internals/replication.md) at its next start. |
+| Document database | At start, or on a read, write, compaction or snapshot | It is quarantined and copied from a peer. |
+| Vectors | At start, on a read, or by a scan that takes 10 minutes, within 1,024 to 8,192 rows/s per node | Rows are copied or embedded again. The replica does not serve meanwhile. |
+| Search segment | At start | It is rebuilt, and its rows are scanned exactly meanwhile. |
+| Term segment | At start, or on a read | It is [built again](../docs/reference/filters.md#the-read-limit). |
+| Weights | On a read; otherwise every 30 s, or hourly for versions that are not active or building | They are fetched from a peer or a coordinator. |

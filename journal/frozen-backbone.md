@@ -103,3 +103,31 @@ Through a running cluster of three sites with default settings, MiniLM's hybrid 
 after three, and 0.730 on SciFact after one: 1.32, 1.02 and 1.06 times BM25.
 
 Rounds help where the pairs cover the topics that are searched, as in Banking77. The other two sets test other topics than they train on.
+
+## Features and devices as implemented
+
+### Features
+
+| | |
+|---|---|
+| Size | One signed byte per hidden unit: 384 bytes per row and replica for MiniLM |
+| Computed | By the shard's leader before it acknowledges a put. For older rows, by the replica that owns their backfill block. |
+| Stored | In the shard's log and database, so they are replicated, checksummed, [repaired](../docs/how-to/repair.md), [backed up](../docs/how-to/backup.md) and [erased](../docs/how-to/erasure.md) with their row. They never leave the site. |
+| Kept | For the two backbones whose features a shard wrote last |
+| Computed again | For a row that lacks them, and for a document that is restored into a running site. Status counts a backfill's such rows in `backbone_row_count`. |
+
+Each process also keeps the features of its last 16,384 texts in memory, under a hash of the text.
+
+### Devices and precision
+
+The version fixes the precision: weights are stored as float16, and every device computes in float32. The batch size and the
+device can then change a feature only by a rounding step.
+
+Queries and small puts run in ONNX Runtime on the CPU, on `OMP_NUM_THREADS` threads per call (default 1). A node runs up to three
+backfill calls and three puts at once. A batch of 16,384 characters or more runs in PyTorch on a CUDA GPU, if the node has one and the
+`transformer` extra. **The PyTorch path has been compared with ONNX Runtime only on the CPU.** Before relying on a GPU, run this on it;
+`max_score_error` must be below 0.01:
+
+```sh
+python -m benchmarks.backbone_devices MODEL_FILE BEIR_DIRECTORY
+```

@@ -84,3 +84,33 @@ A timer of 1 ms in a real gateway of one site recorded the longest interval, les
 I also expected page faults on a new model's weights. There are none to remove: the check for NaN reads every
 page during the load, in each process, before the model is reported. A test now keeps that true. A transformer
 already encodes one text while it loads.
+
+## The processes as implemented
+
+### How many serve
+
+All processes start with the gateway. Each batches its own searches, so each further one adds messages at all sites.
+Allow one for every 300 queries/s with 40 sites, and set [`max_processes`](../docs/reference/configuration.md#gateway) to that number.
+
+| The gateway's machine | Default |
+|---|---|
+| Its own | Its cores, at most 4 |
+| Shared with other processes of the site | The share `cpu_share` of its cores, at most 4 |
+| All nodes of the consortium have one host, as in a local cluster | 1 |
+
+When a child has started, open connections get `Connection: close` with a response, at most 400 a second per process, so that
+clients reconnect and are spread again. A child that is silent for a second gets no new connections, and is replaced after a minute.
+`tenbridge_serving_processes` shows the number. One connection is served by one process, so a proxy needs a pool of connections.
+
+### Memory
+
+The 256 MiB for large request bodies are shared by all processes. The [limits](../docs/reference/api.md#limits) on connections and on
+bodies of up to 1 MiB apply to each. A process needs about 100 MB and two models besides. With a
+[transformer](../docs/reference/encoders.md), each also has its own encoder processes.
+
+### Shared state
+
+- The parent writes the only [audit log](../docs/how-to/access-control.md#audit). Children wait until it has written their records, and refuse requests when it does or has been silent for 5 s.
+- The parent downloads each model once, and reports it as loaded when every process has mapped it. Each process confirms and releases versions by itself ([P5](../docs/reference/guarantees.md)).
+- `/metrics`, `/readyz`, status and audit queries cover all processes, and so do SIGHUP and SIGTERM. A named token's revocation takes effect in all of them before the response.
+- If the parent crashes, the children exit at once. If a child crashes, its connections break, the audit log gets a `child_crash` record, and another child starts.

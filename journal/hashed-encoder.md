@@ -70,7 +70,7 @@ A text's vector is the normalised sum of one table row per feature, weighted by
 
 In a round, a site runs one epoch of SGD over its pairs (batch 32, rate 20, in-batch softmax at temperature 0.2
 with one constant negative of score 0.8, known positives masked) and clips its update to L2 norm 100. The
-coordinator computes [the step](../docs/internals/training.md#the-step) from the mean of the updates. Training makes topic words
+coordinator computes [the step](../docs/internals/training.md#the-two-sums) from the mean of the updates. Training makes topic words
 outweigh a lone number in a long document, so look up identifiers by exact terms.
 
 ## Dense quality by round in release 0.1.0
@@ -95,4 +95,4 @@ converted to 5,999 documents and 3,079 test queries, where relevant means "same 
 | 10 | 0.888 | 0.773 | | |
 | 30 | 0.895 | 0.757 | | |
 
-BM25 uses no stemming or stop words. With today's [vocabulary](../docs/internals/vocabulary.md), the cluster gives 0.770, 0.870 and 0.881 after 1, 5 and 10 rounds (one run, `--shards 1`).
+BM25 uses no stemming or stop words. With today's [vocabulary](../docs/internals/training.md#the-vocabulary), the cluster gives 0.770, 0.870 and 0.881 after 1, 5 and 10 rounds (one run, `--shards 1`).

@@ -45,3 +45,21 @@ A gateway of a one-site local cluster, one run each, on a machine shared with ot
 Filtering only aiohttp's parser errors would have left every other exception that quotes its input, such as a
 `KeyError` or the arguments of a failed callback. So the formatter logs only messages that Tenbridge or the operating
 system wrote. The cost: an unexpected error shows its type and stack, but not its message.
+
+## The rules as implemented
+
+These rules also apply to coordinators.
+
+| Subject | Rule |
+|---|---|
+| `Content-Encoding` | `gzip`, `x-gzip` or `deflate`; any other gets 415. A truncated or damaged stream gets 400, and nothing is saved. |
+| `Expect: 100-continue` | Answered after the token and `Content-Length` are accepted |
+| A search's body during its token check | Read once the check has taken 100 ms, so that its `timeout_ms` applies. Such bodies above 128 KiB share 32 MiB per process; further ones wait for the check. |
+| `HEAD` | Works on every `GET` route |
+| TLS handshake; a request's headers | 30 s each |
+| Request body | 16 KiB must arrive every 30 s; otherwise 408 |
+| Response | A client that stops reading is disconnected after 30 s |
+| Idle connection | Closed after 300 s |
+| Half-closed connection | After a TCP FIN, complete requests are answered; the first bytes of the response leave early, and a reset cancels the request. TLS `close_notify` ends the connection, and cancels it too. |
+| Connections | 4,096 per [gateway process](../docs/internals/search.md#gateway-processes). A further one replaces the one that has waited longest for its client, or is closed if none waits. |
+| Stalled connections | Once their bodies and responses exceed 128 MiB together, the largest are disconnected within about 2 s |

@@ -173,7 +173,7 @@ candidates are many.
 `recall_target` governs both rankings. A hybrid search spends up to half of the allowed misses on a [partial vector search](lexical-first-scan.md),
 unless it is `exact`.
 
-A replica that is [rebuilding its term index](../docs/reference/filters.md#the-term-index) leaves hybrid searches to its peers. Dense
+A replica that is [rebuilding its term index](../docs/reference/filters.md#the-read-limit) leaves hybrid searches to its peers. Dense
 searches do not need that index.
 
 ## Recall and CPU time by kind of query
@@ -193,4 +193,4 @@ one round without pairs, on a busy AMD EPYC (Zen 5) virtual machine. Unless a ro
 | group_by | 1.000 / 3.4 | 1.000 / 3.0 | 1.000 / 3.6 | 0.998 / 3.8 |
 
 Without term statistics, recall is at least 0.998, and k=10 takes 0.8 to 2.8 ms. `python -m benchmarks.index.scan` measures the scan alone.
-[filters.md](../docs/reference/filters.md#measurements) has the size of the term index.
+[term-index.md](term-index.md#measurements) has the size of the term index.

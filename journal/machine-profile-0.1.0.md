@@ -41,7 +41,7 @@ No query was refused, partial or timed out. At 4,000 queries/s:
 
 The launcher gives the heaps huge pages, which saves 5% to 10% of the CPU time and raised a node's heap from 61 to 102 MB in one comparison.
 The median includes a batch window of about 40 ms and the nodes' read interval of 15 ms, which apply only
-[under load](../docs/internals/search.md#batching). Much of the cost is per batch and site, so it falls per query as the rate rises. Above
+[under load](search-path.md#batching). Much of the cost is per batch and site, so it falls per query as the rate rises. Above
 about 20 busy cores, the load's bursts queue for a core, and that sets the limit.
 
 ![Latency against rate, without migration](../docs/images/rates.png)

@@ -63,3 +63,39 @@ Six nodes on an otherwise idle 32-core EPYC machine with AVX2, commit 507e707a, 
 ended after 12 minutes. A migration at 500 queries/s took 403 s, at a p99 of 215 ms, with 9.6 cores in the workers and 13.8 idle. **That is still far from the limit,** about 140 s for those 3,900 core-seconds.
 Each worker has at most four threads, and a build's last third runs on one node. The AVX2 kernel then scored one vector per pass over the codebook; with four, an assignment takes 58 instead of 80 µs.
 Nothing here was measured at 400M.
+
+## The build as implemented
+
+### A new version
+
+1. The site commits the coordinator's signed rollout record in shard 0, and then in its other shards.
+2. Each node opens an empty index. Every live row without a vector is *missing*.
+3. A shard's replicas own blocks of 2,048 rows in rotation. The owner embeds a block, and the others copy
+   the vectors. If the owner is silent for 4 s or makes no progress for 10 s, the next replica takes over. Progress survives restarts, and a
+   build waits, saying so in `status`, while it would leave less than 256 MiB of disk.
+4. Of the nodes with equal shards, the last builds the search structures, and the others assign a share of its rows to
+   lists and then copy its file. It never waits for them. A node builds its own if that peer fails, lags, or built before this node's last erasure.
+5. The site is ready when every replica that can serve is complete, those are a majority of each shard, and
+   its live gateways have loaded the model. A gateway that cannot store it while another has, or a replaced node that still copies the active
+   version, delays nothing. Neither does a node whose build has stalled.
+6. On activation, shard 0 retires the old version in two entries. The first makes searches under it confirm
+   the log instead of trusting a lease; the second refuses them. So a dead replica causes no outage.
+
+Step 3 also refills a replica after a lost disk or a corrupt file. A replica serves a version only while it
+has no missing row. The retired index stays on disk until the next build needs its slot, so a rollback to it
+embeds only the rows written since.
+
+### Background work
+
+Workers run in the idle scheduling class where the node may later raise their priority (root, or `LimitNICE` as in
+the generated units), and are niced otherwise. That priority governs training and segment builds,
+other than those that an [urgent erasure](../docs/how-to/erasure.md#schedule-and-cost) waits for. Embedding rows of the active version is only niced.
+
+Work that passes through a node's own process shares one budget: the backfill, segment copies, a learner's snapshot, training samples, model downloads and bulk puts.
+The budget is unlimited without searches. Otherwise it [adapts to their queueing delay](background-budget.md#the-controller), down to 8 MiB/s.
+
+Whatever the budget, it stretches a backfill, a snapshot or a segment copy to at most an eighth of `rollout_timeout_s`, a sample to
+an eighth of `round_timeout_s`, and a model download or a bulk put to 15 s.
+
+While searches arrive, a bulk put also waits for the worker if the index's [tail](../docs/internals/vector-index.md) has 32,768 rows or more, and its scans would take
+20 ms each or a tenth of a core. So a load is slower at a site that is being searched.

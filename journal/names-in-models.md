@@ -340,7 +340,7 @@ at a load average of about 60 on 32 cores. Its other checks passed, and it was n
 Of the pairs of capitalised words that only one of ten sites holds in SQuAD,
   15% lose both words, 41% lose one, and 45% pass. Larger samples hold more words, so expect more to pass.
 
-The vocabulary is a third secure sum, with the [phases and thresholds](../docs/internals/training.md#phases) of the other two. It runs before them, its deadlines are
+The vocabulary is a third secure sum, with the [phases and thresholds](secure-aggregation.md#phases) of the other two. It runs before them, its deadlines are
 half of theirs, and `GET /v1/rounds/{round}` shows it as the one phase `vocabulary`.
 
 1. A site takes the round's sample, removes identifiers, and selects the 16,384 words that occur in the most of its documents and queries.
@@ -392,3 +392,40 @@ The vocabulary's change of nDCG@10 after ten rounds with pairs, in the default r
 
 A name of one document is in the top 10 as often as without a vocabulary. With one edit and ten sites, the rate falls by up to 0.021 with the hashed
 encoder, and by up to 0.045 with the frozen one.
+
+## What the vocabulary costs and leaves exposed
+
+### What remains exposed
+
+- **Names whose words each occur at three sites,** also in other people's names. The model shows such a name and its frequency as
+  if there were no vocabulary. In Chinese, Japanese and Thai, each character is a word. List such names in
+  [`excluded_terms`](../docs/how-to/train.md#keep-data-out-of-the-model). In SQuAD, 45% of the capitalised word pairs that only one of ten sites holds pass. Expect more with larger samples.
+- **Versions that were published without a vocabulary.** Members keep them, and later rounds continue from their weights and feature frequencies.
+  To start again, roll back to version 1 or upload an untrained model.
+- **Two colluding members** can load guessed names as documents, and so lift them to three sites. One member can do so for a name of two other sites.
+- **A coordinator that deviates** can send any vocabulary, or none. Sites cannot check it.
+
+### The protocol
+
+The vocabulary is a [third secure sum](#the-vocabulary-as-implemented), which runs before the other two with the same [thresholds](../docs/internals/training.md#how-many-sites-a-round-needs), as the phase `vocabulary`.
+Each site uploads a masked, keyed Bloom filter of its 16,384 most frequent words: 2.6 MB with 10 members, and 10.5 MB with 40.
+Collisions admit a word of one site with a probability of at most 1 in 65,536 per round.
+
+A site that drops out of this sum is absent from the whole round, and no other node can take over its `train` phase. If too few sites remain, the round fails with
+`the vocabulary was not summed`. A site with `no pairs with shared words` abstains from the weights.
+
+### What each party learns
+
+| Party | Learns |
+|---|---|
+| The coordinator | How many sites set each cell of the filter. Without the key, that shows roughly how many words one, two or more sites hold, but no word. |
+| A member that contributes | Whether three sites hold a guessed word. It cannot tell one or two sites from none, except by adding the word itself. |
+| The coordinator together with one member | How many sites hold a guessed word, but neither which, nor in how many documents |
+
+### Quality
+
+With the hashed encoder, the vocabulary lowers the default ranking's nDCG@10 by up to 0.047 with three sites, 0.006 with seven and 0.002 with 40. The best test for a name of one site
+falls from an AUC of 0.95 or more to at most 0.57, where guessing gives 0.5. The journal has the [method and all figures](#exposure-and-quality-with-default-settings).
+
+**A language or subject that only one or two sites have gets no statistics and no training.** With SciFact or SQuAD at one site beside nine of
+Banking77, that site's nDCG@10 after a round without pairs is 0.11 or 0.10 lower.

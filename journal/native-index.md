@@ -84,3 +84,48 @@ Not tried: 4-bit centroids, which would save at most half of the centroids' 13%.
 
 A search in another thread can hold a snapshot in which a row is live while the event loop zeroes its vector. The
 row would get a wrong score. So erasure clears a presence bit first, and the scan reads that bit after the vector.
+
+## The index as implemented
+
+### Segments
+
+A segment of n rows stores their mean vector and its own codebook of 12√n centroids, with at most one per 20 rows
+and 24,576 in all. Centroids have 4 bits per component. They are trained so that each vector is near the mean plus
+a weighted sum of two of them, and the row is in those two lists. During training, redundant centroids restart at the rows
+that fit worst, so rare topics get lists too. A posting holds the signs of the residual (1 bit
+per component), two one-byte factors and the row number. Postings are ordered by list, then shard, so one call
+scans any subset of the shards.
+
+A search scores the centroids, scans lists in passes from the best score down, and reranks candidates from the
+columns. Up to 32 queries share each list read. Let `r` be the centroid score at rank √lists / 8, and `t` the k-th score so
+far minus the mean's score, but at most `max_score_ratio * r`.
+
+| Rule | Definition |
+|---|---|
+| Probe | The best `exp(log_list_count) * t^threshold_exponent * r^reference_exponent` lists. So a large k, deletes and filters widen the search. |
+| Nearest lists | Also about eight at most within 0.06 of the best score for the query minus the mean, where a copy of the query would be stored |
+| Rerank | Candidates whose estimate plus `error_margin` times their scale reaches the k-th exact score |
+| Scan exactly | When that is estimated to be cheaper, as under a selective filter |
+
+Each build chooses the cheapest values that reach the target against exact search, for [several groups of queries](recall-by-query-kind.md#calibration-groups):
+the site's own, those on rare and absent topics, and those with k=100.
+
+### Builds
+
+| Trigger | Result |
+|---|---|
+| The tail reaches 512 rows, or 1/4,096 of the node's rows | A new segment |
+| A segment has at most 4,096 rows, or 4 times the rows after it | It is rebuilt together with them |
+| The node has lost a shard. It keeps searching the postings of its other shards meanwhile. | Its segments are rebuilt |
+| More than 20% of a segment's rows are dead, or any are at a purge, or it has [format 1](../docs/reference/formats.md) | It is rebuilt with all later segments |
+
+A rebuild of over 65,536 rows and four times the tail is a *merge*. It leaves out the tail, which further builds index meanwhile.
+Up to two merges run per index. Between merges, a node of 30M rows has about 6 segments. Every rebuild trains a new codebook, so new topics get
+their own lists. Nodes with equal shards [share every build](../docs/internals/architecture.md#a-new-version) of
+20,000 rows or more, except a purge.
+
+### Hardware
+
+The kernels are chosen at start: AVX-512 (with VBMI2 and VNNI), AVX2, or portable C. The vectors are mapped with
+huge pages where the file system supports them, as ext4 does on recent kernels. Segments and checksums are copied into memory. A new segment and its vectors are
+loaded into memory before they are searched, and before the node reports the version as ready.

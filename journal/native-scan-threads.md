@@ -1,6 +1,6 @@
 # What an exchange costs a node, and the native scan threads
 
-This continues [node-search-path.md](node-search-path.md). [search.md](../docs/internals/search.md#scans) describes the result.
+This continues [node-search-path.md](node-search-path.md). [search-path.md](search-path.md#scans) describes the result.
 
 ## Problem
 

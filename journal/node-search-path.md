@@ -1,6 +1,6 @@
 # The node's side of a search
 
-[search.md](../docs/internals/search.md#scans) describes the result, and [scan-scheduling.md](scan-scheduling.md) the threads under overload.
+[search-path.md](search-path.md#scans) describes the result, and [scan-scheduling.md](scan-scheduling.md) the threads under overload.
 
 ## Problem
 

@@ -522,7 +522,7 @@ violated: 71 faults, of which 11 were slow disks, 31 cutovers, and 48,072 of 56,
 after a fault, so the ranking checker's recovery time fell from 15 s to 5 s. The allowances for late answers stay, because their cause does: 82 of the 617
 searches that waited were late, by up to 184 ms, or failed, all within three single seconds.
 
-**On 7860e9d,** run 92's options passed once without and once with `--slow-disks`; [guarantees.md](../docs/reference/guarantees.md#results) has the figures.
+**On 7860e9d,** run 92's options passed once without and once with `--slow-disks`; [README.md](../tests/faults/README.md#results) has the figures.
 
 **A second, independent checker** made nine runs on 308960d. Seven passed, one was invalid because its harness emptied several disks of a shard, and one showed a
 failed round's retry starting a new round. It made eleven runs with 1,065 faults on a783a12 to 4643f6f, of which nine passed. Its user attributed the two failures,

@@ -83,3 +83,13 @@ found the old chunks for up to 1.5 s.
 | Every replica remembers, for one barrier wait, the records that its applied entries hid. A put of such a record takes a barrier. | Chosen. Other puts pay one dictionary lookup per chunk. |
 
 A replica that has just opened or installed a database cannot know those records, so all its puts take a barrier for that long.
+
+## Legacy chunks as implemented
+
+A *legacy chunk* is a separate document `ID#2`, `ID#3` and so on, from an earlier release or a line with `"is_chunk": true`. Use `chunks` instead.
+
+A put or delete of `ID` commits the record, and then deletes each `ID#N` that has `is_chunk`. **After an error, those chunks may stay visible, also to other sites,**
+until a later put or delete of `ID` succeeds. If the record may have such chunks, the write needs every shard of the site, and gets 503 while one is down.
+The [upgrade notes](../CHANGELOG.md#rows-and-files-of-earlier-builds) say when that applies, and which documents stay, such as the unmarked chunks of 0.1.0.
+
+`POST /v1/document-reads` returns `is_chunk` and `source`, a string of up to 64 characters in which `tenbridge load` notes a record's input.

@@ -183,3 +183,33 @@ than the tolerance plus three standard errors. The tolerance is a share of the r
 
 A candidate becomes the reference unless either mean of the default ranking is lower. So does every uploaded model and rollback,
 and the newest released version if a restore has lost the reference's weights. A round fails if the sites that may hold the reference or origin stay silent for 10 s and are half or more.
+
+## Tasks, tolerances and the reference
+
+Each contributor measures the mean reciprocal rank (MRR) of the candidate and of the *reference*, the best version so far. It uses held-out pairs
+(1 in 16 documents; none at a site with pairs for fewer than ten) and invented account numbers. The coordinator rejects a candidate that is non-finite, or whose
+pooled MRR falls by more than [the tolerance](#the-gate-as-implemented) plus three standard errors:
+
+| Name in `evaluation` | Task | Tolerance for `release_gate_tolerance` = t |
+|---|---|---|
+| `held_out`, `geometric_held_out` | Pairs, default ranking; the latter needs 100 queries | t² |
+| `dense_held_out` | Pairs, dense ranking | t |
+| `identifier` | Account numbers, dense ranking, against the round's base | 2t |
+| `origin_identifier` | Account numbers, default ranking, against version 1 or the original upload | 2t |
+
+A candidate becomes the reference unless either mean of the default ranking is lower. Every upload and rollback becomes the reference. A round fails if half
+or more of the sites may hold the reference or origin and stay silent for 10 s.
+
+A rejected version is never built, and the next round starts from the reference with half the step, down to an eighth after three
+rejections in a row. `GET /v1/models` shows `rejection_reason` and `evaluation`, whose held-out `_base_mrr` figures are those of `reference_version`.
+
+The gate does not see a decline on topics without pairs. For weights that release 0.1.0 trained, it sees none on untrained documents either.
+Return to such weights with a rollback, because an upload would be evaluated on pairs that it has seen.
+
+### The lexical weight
+
+The setting `lexical_weight` goes into version 1, every uploaded model and every round's model; a rollback keeps the old weight.
+The gate scores the reference with the same weight, so it does not reject a change of the setting.
+
+Without the setting, sites also score the candidate with 0.75, 1, 2 and 4 times the encoder's default weight, but never below 1.
+The round changes the weight if another raises the geometric mean by over 3%. Lower weights would miss misspelt names.

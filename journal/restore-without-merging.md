@@ -52,3 +52,67 @@ the shard as intact for it. After the fix, 3,000 seeds passed, with 75,566 round
 - Deletes after the backup are gone with the shard. The site stays closed until they are repeated.
 - Idempotency keys include the shard number, so they are lost with another shard count.
 - A gateway that has not seen the lost writes can report first. Waiting for all gateways would let one dead gateway stop a bank.
+
+## Replacement and the restore routes as implemented
+
+### Replace a dead node
+
+```sh
+tenbridge cluster replace site-00-node-1 --directory DIR                 # a local cluster
+tenbridge provision replace north.toml north-node-1 --directory north    # a deployment
+```
+
+The replacement keeps the name and copies its shards from its peers. Until then, those shards pause whenever either of their [two voters](../docs/internals/replication.md#voters) is down.
+If two nodes are dead, first replace the one that died last. In a deployment:
+
+1. For a new address, edit `north.toml`, one node at a time.
+2. Run `provision replace`. It [revokes](../docs/how-to/deployment.md#revoking-a-process) the node's certificates, issues a new key, and keeps edits to `config.toml`.
+3. [Install the kit](../docs/how-to/deployment.md#4-on-each-host), with an empty data directory.
+4. [Update](../docs/how-to/deployment.md#changes) the bank's other processes, so that they refuse the former key, and publish the entry.
+
+Both commands refuse a node that is serving. They also refuse when an acknowledged write could be lost:
+
+- One of the node's shards has no other replica.
+- Another voter does not answer, is empty, is still being refilled, has a corrupt log or database, or is of an earlier [generation](../docs/how-to/backup.md#reopen-the-site).
+- No other replica has the last write that a gateway has seen, as after a rollback of its disk.
+- The site may be closed, and the node's disk [may hold the lost writes](../docs/how-to/backup.md#reopen-the-site).
+
+`--accept-data-loss` overrides these four checks. The site then closes.
+
+### Generations
+
+A shard that has lost writes starts a [generation](../docs/internals/replication.md#generations), which `tenbridge status --json` shows for each replica.
+Its revisions jump to 16 digits, so an approval of an earlier revision gets 409. A node that has kept a part of the shard restarts once.
+
+A disk of an earlier generation joins only if the new one continues its whole log. Otherwise it never votes or serves, keeps its data, and is named in the status.
+It may hold the lost writes, so `replace` needs `--accept-data-loss` for it, and for any silent node, until the other nodes prove the site open.
+
+### A lost policy
+
+A shard 0 that has lost writes turns off `serve_foreign`, `send_terms`, `release_matched_terms` and `train`. It then continues from the
+newest copy of the policy that a gateway, a running node or a restored backup holds. Without a copy, set your share filters, `require_purpose` and `default_private` again
+before you turn those settings on. If shard 0 lost every replica, it has no named tokens.
+
+After a restore from nothing, a newer copy only adds restrictions to the backup's policy. No copy is used once you have changed the policy or
+reopened the site, but `backup restore` always adds the backup's restrictions.
+
+### HTTP and SDK
+
+All need the role `admin`.
+
+| Route | SDK | Behaviour |
+|---|---|---|
+| `GET /v1/backup?cursor=` | `client.create_backup(path)` | One frame. Repeat with the header `X-Next-Cursor`, at any gateway and within 60 s, until it is absent. The file is the frames in order. |
+| `POST /v1/restore/start` | `client.restore_backup(path, keep_shards=(), discard_shards=())` calls all three | Takes `{"backup_id", "site", "last_entries", "keep_shards", "discard_shards", "feature_level"}`. Answers each shard's `statuses` and `revisions`, or 409 with the diverged `shards`. |
+| `POST /v1/restore` | | Takes one frame, in file order. Answers `{"restored_count", "skipped_count"}`, or 409 if a shard that needs the frame is not importing. |
+| `POST /v1/restore/finish` | | Takes the start's request with its `revisions`. Gets 409 if a shard has lost data since. |
+| `POST /v1/restore/accept-loss` | `client.accept_data_loss()` | Answers the `shards` that had refused writes |
+
+`last_entries` maps each shard to the `[term, log_index, leader_id]` in its pages' cursors. A client can instead post all frames unchanged, one client at a time: the first
+starts the restore and the last finishes it. A diverged shard is then refused only when a frame reaches it, and stays unchanged.
+
+A frame is `TBK1`, a big-endian 32-bit length, the payload's SHA-256, and a MessagePack page of about 2 MiB.
+Pages carry the backup's id and consecutive numbers, so damage, truncation and reordering are all detected.
+`create` and `verify` also check the weights against their digests. A restore skips damaged weights, and the nodes download them.
+
+[operation-times.md](../docs/performance/operation-times.md#long-operations) has the durations.

@@ -64,4 +64,4 @@ A node learns the time of its scans by k and query length. A short search takes 
 | Short threads, one per core up to 16 | The others. Those without identifiers or documents run in native threads, which never take the GIL and share a batch by queries. The rest have at most four. | Three times the expected time; at least 50 ms per query, or 12 ms for a single query while two threads are idle |
 | Long threads, half as many and at most four | Slower scans, divided by shards among up to four idle threads | Twice the timeout |
 
-Exact searches have half as many threads as short ones. Phrases and `group_by` have two of their own per class, and [reads by row](../docs/internals/search.md#documents) two, because each thread delays the event loop at the GIL.
+Exact searches have half as many threads as short ones. Phrases and `group_by` have two of their own per class, and [reads by row](search-path.md#documents) two, because each thread delays the event loop at the GIL.

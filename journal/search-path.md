@@ -132,3 +132,78 @@ documents afterwards, by row, in one hedged request per batch. With sites 10 ms 
 `timeout_ms` under 1,000, or a scan that takes more than 250 ms. A batch that still waits for a site after 250 ms fetches the documents of all own hits at once. If one of them
 has changed, it repeats the scan at the own site only. A site that has waited for one of its nodes for a quarter of the timeout
 repeats the other nodes' scans with their documents.
+
+## The rules as implemented
+
+### Admission
+
+A gateway answers 429 when searches queue. If the wait at the nodes and the gateway stays above 50 ms for 250 ms (3 s for 15 s with exact searches),
+it [lowers its concurrency limit](load-shedding.md#the-admission-controller) until the queue is gone. Latency alone refuses nothing, and neither does a queue at a site
+that the minimum coverage can do without, or the queue of a single burst.
+
+The limit stays between 8 (3 for long searches) and 4,096 (256 for exact ones), and each site filter has a further one.
+Of a sudden burst, 256 searches are admitted per 250 ms, or six times the previous concurrency. A user who has less than an equal share of the
+running searches is admitted beyond these limits. For admission, a query above 2,048 characters counts as long, and identifiers do not count.
+
+| Resource of a gateway process | Rule | 429 |
+|---|---|---|
+| Bodies above 32 KiB | 128 MiB in all. A user holds no more than stays free. | At once |
+| The event loop | 16 searches start per turn, or one with a query above 2,048 characters or with terms and a filter above 1 KiB. Users take turns. | If the wait would take a quarter of the timeout, or if half of it has passed before the fan-out |
+| A transformer or frozen backbone | Four calls of up to 2,048 characters, and one for a longer query. Users take turns. | At once if an earlier search of the user has waited for a tenth of the timeout; otherwise after 70% of it |
+
+During an overload, single searches are refused as soon as they are read, with the usual audit record.
+
+### Batching
+
+A batch costs a message per site. So batches leave at least 4 ms plus 0.2 ms per site apart, or three times the wait for event loops and the encoder.
+A query that arrives after that interval leaves at once, and none waits for more than 5% of
+its timeout. A batch has up to 64 queries and 2,000 hits, with equal options and similar deadlines. A query with a phrase,
+`group_by`, k above 250 or many identifiers has a batch of its own, so it can neither delay nor fail another.
+
+### Scans
+
+A node plans each search from a snapshot of its rollout record, policy, indexes and live rows, and checks its replicas' leases every time.
+It predicts a scan's time from k and the query's length, and runs it on the event loop if that is under 1 ms, and otherwise in a thread.
+A scan that exceeds [its stage's limit](scan-scheduling.md#stages-and-threads) restarts in a later stage; the last one stops it after twice the timeout.
+
+Threads are shared by weighted fair queueing: equally among sites, and for long and exact searches among a site's users. A cheaper scan overtakes another user's running
+one, and equal scans run in sequence. A user's further long scan first gets 4 ms, so a cheap one overtakes that user's queued ones. A scan is refused once it has waited for a quarter of its timeout; a long or exact one only if less than four times its
+expected time then remains. During a backlog, a scan that is expected to wait that long is refused at once. So are a site's scans beyond 1,024, and the requests beyond 128 in one turn of the event loop.
+
+### Stalls
+
+Requests rotate over a site's nodes. A node is skipped while it is slower than its peers or *catches up*: it was disconnected, a replica lags or lacks vectors,
+or most of its rows are not indexed. It is still asked when no other answers. A stall is hidden by a further attempt, and the losing attempt is cancelled.
+
+| Further attempt | Sent |
+|---|---|
+| Shard hedge | By a node to a peer, when a scan takes more than about twice the usual time |
+| Site hedge | By a gateway to another node, when a site is that late and its node reports no progress |
+| Backup | By a gateway with the first request, to a second node of a distant site. It runs only if the first node stalls, so a stall costs no second wide-area round trip. |
+| Failover | After an error, or 300 ms without any message |
+
+`max_hedges` (0 to 2, default 2) applies to nodes and gateways, and hedges are limited to a quarter of a route's requests. An overloaded gateway sends no backups.
+Long searches wait five times as long for a hedge, and exact ones 2 s. The [journal](search-fan-out.md#routing-and-hedge-delays) has the exact delays.
+
+A replica without a read lease is skipped; if no other can answer, it first confirms its log with a peer. A site whose nodes refuse
+connections is listed as missing at once. A search treats a site as unresponsive once it or another search has waited in vain for three quarters
+of its own timeout, and at least 600 ms. It then waits only a tenth of its timeout, unless its minimum coverage depends on that site. Only an answered search ends that state; a version probe does not.
+A gateway whose event loop lags stops waiting for such a dispensable site up to a quarter of the timeout early.
+A long or exact search keeps waiting for a slow site, unless its nodes ignore pings or it is unresponsive to short searches meanwhile.
+
+### Documents
+
+Other sites send their released fields with their hits. Few of the own site's hits survive the merge, so the gateway fetches those documents by row, in one hedged request per batch.
+They come with the scan instead for terms, filters, `group_by`, a `timeout_ms` under 1,000, or a scan that takes more than 250 ms.
+When a site or node is late, the documents are [fetched early](#when-documents-are-fetched).
+
+A reply has room for about 4 MiB of documents for each of its two lists of hits. A query that needs more, or whose hit was overwritten or deleted before the fetch, is
+repeated alone, with the documents in the scan and room for the [response limit](../docs/reference/api.md#limits). A repetition counts against quotas and is audited.
+Grouped hits beyond that room carry only their `case_id`, and the gateway fetches the documents of its own site's winners.
+
+### Versions
+
+Every request names the version and its digest, and a replica serves exactly that or refuses. A site that has retired the version
+replies with the newer signed record; the gateway adopts it and repeats the query. A response under a new version is held until
+[enough sites have retired the old one](../docs/internals/versions.md). Sites outside a site filter, and all sites for `/v1/status`, get a version probe: a batch without
+queries, which only shard 0 answers.

@@ -122,7 +122,7 @@ If too few of the sites that trained remain to evaluate, the statistics are eval
 and is evaluated in a process of its own, which ends with the round.
 
 The coordinator calls one node per site and polls until the step has a result. Every step is idempotent.
-In a consortium with a [vocabulary](../docs/internals/vocabulary.md#the-protocol), its sum comes first. The phases below then share the remaining time, and keep each site's node in `train` too.
+In a consortium with a [vocabulary](names-in-models.md#the-protocol), its sum comes first. The phases below then share the remaining time, and keep each site's node in `train` too.
 
 | Phase | The site | Deadline |
 |---|---|---|
@@ -157,3 +157,92 @@ the remaining time. It makes at most four attempts, and none after a sum has pas
 | Wrong shares | The coordinator checks every recovered seed against its owner's signed digest or public key, and fails the round on a mismatch. It cannot tell which site sent the wrong share. |
 
 Key agreement uses X25519, and masks use AES-128-CTR. Sites sign their statements with their node certificates.
+
+## Further rules of a round
+
+### The first load
+
+One round starts by itself when the sites together hold `first_round_document_count` documents, enough sites for a round hold some,
+and no site's count has changed for 30 s. Sites report their counts to one significant digit. It does not start once any round has
+counted 1,000 documents. If it fails, it starts again when a count changes or a site returns. A requested round cancels it.
+
+### Opting out and excluding terms
+
+| In the site's [policy](../docs/how-to/access-control.md#policy) | Command | Meaning |
+|---|---|---|
+| `train` | `tenbridge policy train off` | Opts the site out of training, term statistics and evaluation. It still serves search. |
+| `excluded_terms` | `tenbridge policy exclude "Maria Lopez"` | Words and phrases, such as customer names, that must not reach a model |
+
+A change applies from the next round on. The same keys in a node's `config.toml` only make the policy stricter, once
+each time that they change: `train = false` turns training off, and terms are added. The site abstains until every node
+has reported its file at least once, and while it is [closed](../docs/how-to/backup.md#reopen-the-site); the node's log then says why.
+
+### The two sums
+
+Weight updates and term statistics are separate secure sums, each with its own participants and threshold. A sum with too few sites is
+never unmasked, and the round commits the other. `GET /v1/rounds/{round}` shows which succeeded:
+
+| Sums that succeed | New in the version | `contributors` | `statistics_contributors` | `training_skip_reason` |
+|---|---|---|---|---|
+| Both | Weights and statistics | The sites that trained | The sites that counted | null |
+| Statistics | Statistics | The sites that counted | The same | Why too few sites trained |
+| Weights | Weights | The sites that trained | Empty | null |
+
+### Phases
+
+After the [vocabulary](../docs/internals/training.md#the-vocabulary), if there is one, a round runs `train`, `share`, `mask`, `confirm`, `unmask` and `evaluate`.
+Each site samples up to 16,384 pairs of each kind and 2,048 documents.
+
+A site drops out if it misses a [phase's deadline](#the-round-as-implemented), fails a step twice, or is silent for 10 s
+(or a quarter of the round's time, if shorter). Another of its nodes can take over only in `train` and `evaluate`. After `mask`, a dropout still counts as a contributor.
+If losing a node fails both sums while its site answers, the round starts again, for at most four attempts.
+
+### How many sites a round needs
+
+These rules apply to each sum. A site *abstains* from both when it has opted out, from the statistics when it has no shared
+documents, and from the weights when it has no training pairs or computed a non-finite update. The *threshold*
+is t = ⌊2n/3⌋ + 1, for the n members that did not abstain. Unreachable sites stay in that count.
+
+- `train`, `share` and `mask` need the threshold, `min_round_participants`, and three sites, whichever is largest.
+- The later phases need the threshold.
+- A consortium of one or two sites does not need three. Its models record `private_updates: false`.
+
+An abstention lowers n, and with it the tolerated colluders below. `min_round_participants` keeps a round from running with too small an n.
+
+A round survives n - t dropouts. Colluders are sites that share their secrets with the coordinator. While all follow the
+protocol, t - 2 of them learn no other site's update, since the sum holds two that they do not know. If they deviate and confirm
+two different survivor lists, the limit is also 2t - n - 1.
+
+| Sites, n | Threshold, t | Tolerated dropouts | Tolerated colluders that follow the protocol | Tolerated colluders that deviate |
+|---|---|---|---|---|
+| 3 | 3 | 0 | 1 | 1 |
+| 4 | 3 | 1 | 1 | 1 |
+| 5 | 4 | 1 | 2 | 2 |
+| 6 | 5 | 1 | 3 | 3 |
+| 7 | 5 | 2 | 3 | 2 |
+| 8 | 6 | 2 | 4 | 3 |
+| 9 | 7 | 2 | 5 | 4 |
+| 10 | 7 | 3 | 5 | 3 |
+| 40 | 27 | 13 | 25 | 13 |
+
+Each site computes the threshold from its own consortium file, and refuses a lower one. The coordinator uses the highest that the
+participants require and can reach. So a bank that is [joining or leaving](../docs/how-to/deployment.md#a-bank-joins) counts as a dropout while
+the sites list it and the coordinator does not.
+
+A round fails as soon as too few sites remain for both sums, and publishes nothing. Its `failure_reason` names the missing sites.
+
+### Identifier removal
+
+Before training and before counting terms, a site removes:
+
+| Kind | Rule |
+|---|---|
+| Account, card and phone numbers | Six or more digits, also in groups (`4111 1111`, `12-34-56`) or mixed with letters (`AB12-CD34-EF56`, `QB71 XD38 ZF59`), whatever spaces and punctuation are between the groups. This includes full dates and large amounts. |
+| IBANs | With or without spaces, in either letter case |
+| E-mail addresses | Anything of the form `name@domain` |
+| `excluded_terms` | Whole words, whatever punctuation is between them |
+
+All are found in the [normalised](../docs/reference/filters.md#normalisation) text, so letter case, accents and invisible characters hide none.
+A sample holds the first 8,192 characters of a document, less the last 512 of a truncated one, which may hold a part of an identifier.
+Names are removed only if they are listed, or by the [vocabulary](../docs/internals/training.md#the-vocabulary). Indexed text is not changed, so identifiers stay searchable. The sample
+is kept under `data_directory/training/` and removed when the round ends or times out, and when the node starts.

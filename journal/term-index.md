@@ -61,7 +61,7 @@ at 100,000 rows under different machine load. At 100,000 documents/s that is 1.3
 
 ## Searches
 
-[docs/reference/filters.md](../docs/reference/filters.md#measurements) has the table. The large column is a run towards 3.75M rows that
+[docs/reference/filters.md](#measurements) has the table. The large column is a run towards 3.75M rows that
 was stopped at 2.16M and reopened, with 30 queries per filter. Filters on the topic, which follows the text, had
 recall@10 of 1.00 up to 10%, and 0.97 and 0.98 at 50%. A 10% filter costs more than a 50% one, presumably because
 the vector index still prefers its exact scan there.
@@ -106,3 +106,39 @@ stall the event loop.
 The limit on the backlog makes such a load three times slower, which is the rate at which it can be indexed. It is
 stricter than the existing limit of 32,768 rows only above 256 bytes of index per row. Indexing fewer runs would
 cost less, but would miss identifiers with unusual grouping.
+
+## Limits and costs in 0.2.0
+
+### The term index
+
+Each replica keeps one index per shard for all model versions, under `terms/`. It is complete for every applied write, and rows without a valid file are
+indexed again from the store. A replica that is more than 65,536 rows behind, as after a disk loss, leaves
+these searches and hybrid ones to its peers, and `tenbridge status` reports it.
+
+| Subject | Limit |
+|---|---|
+| Reads | Phrases, names, amounts and groups are checked against at most 20,000 stored documents per node and query, or 2,000,000 with `exact`. Beyond that, the site is `incomplete`, or the search gets 400 `limit_exceeded`. Add a rarer term, or use `exact`. |
+| Recall | Up to 50,000 selected rows are scanned exactly, and more with the usual recall target |
+| Writes | They wait when index builds fall behind. Bulk puts wait up to 15 s while a node has 3 MiB of unindexed text, or 256 KiB at five searches a second. |
+| Merges | A node merges one shard at a time, and only if that needs at most a quarter of its free disk space |
+
+### Measurements
+
+| Term index | Bytes per document and replica |
+|---|---|
+| 30 to 120 words | 370 to 440, of which only phrases read a fifth |
+| An IBAN in metadata, in addition | 55, or 165 with spaces |
+| A table of 70 numbers, in the text or in metadata | 6,000. It loads about ten times slower. |
+
+`python -m benchmarks.terms DIRECTORY 1000000` gives these median CPU times of one shard, with dense ranking and an untrained encoder, on a busy AMD EPYC (Zen 5).
+
+| Search | ms | Recall@10 |
+|---|---|---|
+| No condition | 1.2 | 0.97 |
+| Identifier, in addition | 0.27 | 214 of 214 found |
+| Filter that selects 0.01%, 1%, 10% or 50% | 0.1, 0.6, 3.8, 3.0 | 1.00, 1.00, 0.99, 0.98 |
+| Phrase of the two most common words, present or absent | 30, 58 | 1.00 |
+| Grouping by case | 2.8 | 0.99 |
+
+`python -m benchmarks.bulk_searches DIRECTORY` runs three sites on four such cores. With 400,000 documents at one site, an absent phrase of common words
+takes 24 to 42 ms, and `search-batch` finds 20,000 stored IBANs in 25 to 30 s.

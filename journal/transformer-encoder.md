@@ -51,7 +51,7 @@ The lower rates were then measured in one process, with the same sites and the g
 | 0.00001 | 0.859 | 0.371 -> 0.395 | Passed |
 
 Through a cluster, the chosen rate passed the gate and raised nDCG@10 on the test queries from 0.851 to 0.867
-([docs/reference/encoders.md](../docs/reference/encoders.md#from-the-hashed-encoder-to-a-transformer)). The identifier MRR fell there, from
+([docs/reference/encoders.md](../docs/reference/encoders.md#the-transformer-encoder)). The identifier MRR fell there, from
 0.367 to 0.335 on 384 probes. No second round was run. A site with many more pairs takes more steps, and may meet the
 gate again.
 
@@ -118,3 +118,46 @@ retries failed, and the slowest took 238 ms.
 
 These are single runs on texts of about 12 words whose intents all occur in training, so expect smaller gains on long
 case files.
+
+## Imports and training as implemented
+
+### Pretrained models
+
+`tenbridge publish --pretrained NAME` takes the hub id or the directory of a sentence-transformers model. Only this command
+needs the hub: the file holds the weights, hyperparameters and tokenizer, and no code. The model rolls out like any version, also
+when its dimension differs. In Python, `tenbridge.encoder.loading.import_pretrained_model(name)` returns the file's bytes.
+
+| Property | Honoured | Refused |
+|---|---|---|
+| Network | BERT, DistilBERT, MPNet, RoBERTa or XLM-RoBERTa, with safetensors weights | Any other; for a frozen backbone, also an activation other than GELU |
+| Pooling | Mean or CLS, with or without normalisation | Any other module, and pooling that leaves out the prefix |
+| Similarity | Cosine; the dot product or Euclidean distance of normalised vectors | Any other |
+| Prefixes | The prompts `query` and `document` (or `passage`, `corpus`), then the default prompt. Without prompts, the prefixes of the E5 and English BGE families, by name. | Prompts of other names only, or a model card that quotes an undeclared E5 or BGE prefix |
+
+The command prints the prefixes. `--query-prefix` and `--document-prefix` (`query_prefix` and `document_prefix` in Python) replace
+them; passing both resolves a refusal.
+
+A text beyond the model's token limit (256 for `all-MiniLM-L6-v2`) is split into windows of equal length, each with the prefix. Its
+vector pools all of them, weighted by their tokens, so the time grows with the text. A transformer that release 0.1.0 published, and
+every version trained from it, reads only the first window; publish it again with `--pretrained`, or freeze it.
+
+Nodes and gateways run each loaded transformer in a child process, so that it cannot stall their searches. The
+child is killed if a call takes over 30 s plus 5 s per text and 2 ms per character, or the load over 10 minutes. Whenever it has ended, its server
+answers 503 to requests that need the encoder until a new one has loaded the model.
+
+### The transformer encoder
+
+Install the extra on **every** node, gateway and coordinator, then publish the model:
+
+```sh
+pip install ".[transformer]"
+tenbridge publish --pretrained sentence-transformers/all-MiniLM-L6-v2 --wait
+```
+
+Rounds fine-tune it with one epoch of Adam (rate 0.00002, temperature 0.05) on the first window of each text. It uses a CUDA GPU when PyTorch finds one. It has been tested only on the CPU, where one core encodes
+about 120 texts of 12 words per second and trains on about 12 such pairs. Without a GPU, set `round_timeout_s` high
+enough for the site with the most pairs. One core loads about 13 documents of 256 tokens per second, so a raw HTTP
+client must keep its batches to about 100 such documents; the SDK and `tenbridge load` adapt theirs.
+
+Before relying on a GPU, run `python -m benchmarks.transformer_devices MODEL_FILE BEIR_DIRECTORY/corpus.jsonl` on it. That
+compares its speed, vectors and training update with the CPU's. The corpus needs `metadata.group`.

@@ -236,7 +236,7 @@ def list_schema_problems(schema, directory=DIRECTORY, supported_level=SUPPORTED_
         elif not path.exists() or compute_digest(path) != digests[path.name]:
             problems.append(f"{path.name} is released, and must not be edited")
         elif changes:
-            advice = f"level={level} is released. Gate these changes (docs/how-to/upgrades.md):"
+            advice = f"level={level} is released. Gate these changes (tests/formats/README.md):"
             problems.append("\n".join([advice, *changes]))
     return problems
 

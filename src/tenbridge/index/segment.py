@@ -29,7 +29,7 @@ _FORMAT_1_SECONDS_PER_COMPONENT, _FORMAT_1_COST_FACTOR = 1.2e-11, 10
 
 
 class Effort(NamedTuple):
-    """How much of a segment a search reads. docs/internals/vector-index.md defines the rules."""
+    """How much of a segment a search reads. journal/native-index.md defines the rules."""
 
     log_list_count: float
     threshold_exponent: float = 0

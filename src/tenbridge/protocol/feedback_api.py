@@ -1,4 +1,4 @@
-"""JSON bodies of `POST /v1/feedback`, described in docs/internals/training.md."""
+"""JSON bodies of `POST /v1/feedback`, described in docs/how-to/train.md."""
 
 from msgspec import Struct
 

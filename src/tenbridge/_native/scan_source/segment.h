@@ -5,7 +5,7 @@
 
 enum { MAX_SHARD_COUNT = 64, MAX_LIST_COUNT = 1 << 16 };
 
-/* Calibrated for each segment; docs/internals/vector-index.md defines the rules that use these values. */
+/* Calibrated for each segment; journal/native-index.md defines the rules that use these values. */
 typedef struct {
     float log_list_count, threshold_exponent, reference_exponent, max_score_ratio;
     uint32_t reference_rank;
