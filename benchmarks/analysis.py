@@ -70,7 +70,7 @@ def analyze_file(path: Path, window: Window) -> Analysis:
     violations: list[str] = []
     complete: list[SearchRecord] = []
     for row, record in enumerate(records):
-        version, miss_reason = _check_record(record, checker, violations)
+        version, miss_reason = _check_record(record, window.options.ranking, checker, violations)
         offset, latency = -NEVER, NEVER
         if record.scheduled_time is not None and record.scheduled_time >= window.start_time:
             offset = record.scheduled_time - window.start_time
@@ -89,7 +89,7 @@ def analyze_file(path: Path, window: Window) -> Analysis:
 
 
 def _check_record(
-    record: SearchRecord, checker: ResponseChecker, violations: list[str]
+    record: SearchRecord, ranking: str, checker: ResponseChecker, violations: list[str]
 ) -> tuple[int, str | None]:
     """Append to `violations`. Return the model version, and the reason if the response is a miss."""
     if record.status == NO_RESPONSE:
@@ -105,8 +105,12 @@ def _check_record(
         violations.append(f"format: status={record.status} with body={record.body[:200]!r}: {error}")
         return 0, "malformed"
     violations += checker.check_response(record, response)
-    missing = response.missing_sites
-    return response.model_version, f"partial_{missing[0].reason}" if missing else None
+    if response.missing_sites:
+        return response.model_version, f"partial_{response.missing_sites[0].reason}"
+    # A gateway that cannot read its site's policy ranks densely, which is cheaper than the measured search.
+    if response.ranking not in (None, ranking):
+        return response.model_version, f"ranking_{response.ranking}"
+    return response.model_version, None
 
 
 def _rate_relevance(

@@ -74,6 +74,7 @@ class SearchResponse(Struct, gc=False):
     coverage: Coverage
     missing_sites: list[MissingSite]
     identifier_hits: list[Hit] | None = None
+    ranking: str | None = None
 
 
 class Answer(Struct, gc=False):

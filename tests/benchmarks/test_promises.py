@@ -122,6 +122,7 @@ def test_analysis_counts_misses_and_uses_the_deletes_of_earlier_runs(tmp_path):
         replace(RECORD, status=429, body=b'{"code": "overloaded"}'),
         replace(RECORD, status=0),
         replace(RECORD, body=b"{}"),
+        replace(RECORD, body=msgspec.json.encode(replace(RESPONSE, hits=[], ranking="dense"))),
     ]
     write_records(tmp_path / "0002" / "searches-0", records)
     window = Window(
@@ -132,6 +133,12 @@ def test_analysis_counts_misses_and_uses_the_deletes_of_earlier_runs(tmp_path):
         start_time=90,
     )
     analysis = analyze_file(tmp_path / "0002" / "searches-0", window)
-    assert analysis.timings["latency"].tolist() == [pytest.approx(1.1), NEVER, NEVER, NEVER, NEVER]
-    assert set(analysis.miss_reasons) == {"partial_timeout", "429_overloaded", "no_response", "malformed"}
+    assert analysis.timings["latency"].tolist() == [pytest.approx(1.1), *[NEVER] * 5]
+    assert set(analysis.miss_reasons) == {
+        "partial_timeout",
+        "429_overloaded",
+        "no_response",
+        "malformed",
+        "ranking_dense",
+    }
     assert [violation.partition(":")[0] for violation in analysis.violations] == ["P3", "format"]
