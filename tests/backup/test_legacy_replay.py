@@ -15,6 +15,7 @@ from tenbridge.storage.commands import (
     DeleteCommand,
     MarkDeletedCasesCommand,
     PutCommand,
+    PutKeepingFlagsCommand,
     ReinstatePolicyCommand,
     RestoreOriginsCommand,
     StartTermCommand,
@@ -54,16 +55,16 @@ def test_case_deletion_without_a_generation_spares_later_backups(tmp_path, is_of
     assert is_deleted_with_case(store, b"report", "case", backup) == is_of_earlier_release
 
 
-def create_put(state, key, private):
+def create_put(state, key, private, command_type=PutCommand):
     record = msgspec.msgpack.encode(create_document("report", "text", {}, private))
-    return PutCommand(key, [b"report"], [record], {state.record.active.sha256: b""}, [0] if private else [])
+    return command_type(key, [b"report"], [record], {state.record.active.sha256: b""}, [0] if private else [])
 
 
 def test_entries_without_a_backup_position_save_only_unknown_ids(tmp_path):
     state = create_state(tmp_path)
     entries = [
         [32, create_put(state, b"restore", False)],
-        [43, [0], create_put(state, b"flag", True)],
+        [43, [0], create_put(state, b"flag", True, PutKeepingFlagsCommand)],
         [32, create_put(state, b"repetition", False)],
     ]
     for index, entry in enumerate(entries, state.applied_index + 1):

@@ -228,7 +228,7 @@ class RestorePrivateFlagCommand(BaseCommand, tag=43):
     """Only in old logs. Replaces `rows` by their private copies in `put`, unless any is dead."""
 
     rows: list[int]
-    put: PutCommand | PutKeepingFlagsCommand
+    put: PutKeepingFlagsCommand
 
 
 class EraseReferencesCommand(BaseCommand, tag=44):
