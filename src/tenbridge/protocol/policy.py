@@ -43,7 +43,11 @@ class SitePolicy(Struct, frozen=True, kw_only=True):
     settings_revision: int | None = None
     send_terms: bool = True
     release_matched_terms: bool = True
+    # Gives every foreign search in the audit log a purpose. It is off because it refuses the programs that
+    # send none. Turn it on where a rule requires a stated purpose (journal/share-filters.md).
     require_purpose: bool = False
+    # A forgotten flag then shares nothing. It is off because loads without flags would share no document.
+    # Turn it on where each document must be released explicitly (journal/share-filters.md).
     default_private: bool = False
     share_filters: dict[str, ShareFilter] = {}
 
