@@ -60,6 +60,15 @@ def add_executable_argument(parser: argparse.ArgumentParser) -> None:
     )
 
 
+def create_directory_parser(description: str | None, **default_counts: int) -> argparse.ArgumentParser:
+    """Return a parser of a working directory, and of an integer option for each of `default_counts`."""
+    parser = argparse.ArgumentParser(description=description)
+    parser.add_argument("directory", type=Path)
+    for name, default in default_counts.items():
+        parser.add_argument(f"--{name}", type=int, default=default)
+    return parser
+
+
 def select_given(arguments: argparse.Namespace, names: tuple[str, ...]) -> dict[str, object]:
     return {name: value for name in names if (value := getattr(arguments, name, None)) is not None}
 

@@ -20,6 +20,7 @@ from benchmarks.corpus import (
     Hashes,
     Integers,
     QueryKind,
+    QueryPlan,
     compute_hashes,
     create_zipf_table,
     extract_bits,
@@ -169,15 +170,9 @@ class CaseNotes(BaseCorpus):
     def find_accounts(self, sites: ArrayLike, indices: ArrayLike) -> NDArray[np.bool_]:
         return extract_bits(self._describe_cases(sites, indices).note_key, 0, 1) == 0
 
-    def generate_query_texts(
-        self,
-        sites: ArrayLike,
-        indices: ArrayLike,
-        kinds: Integers,
-        random: np.random.Generator,
-        last_word: int = 0,
-    ) -> list[str]:
+    def generate_query_texts(self, plan: QueryPlan, random: np.random.Generator) -> list[str]:
         """A long query is another note of the source's case. `last_word=0` appends no word."""
+        sites, indices, kinds, last_word = plan
         sites, indices = np.broadcast_arrays(sites, np.asarray(indices, np.int64))
         styles = random.choice(len(ShortQueryStyle), len(kinds), p=_STYLE_SHARES)
         styles[kinds == QueryKind.IDENTIFIER] = ShortQueryStyle.ACCOUNT

@@ -57,6 +57,15 @@ class Query(NamedTuple):
     topic: int
 
 
+class QueryPlan(NamedTuple):
+    """The source document and the kind of each query. Queries with different `last_word` differ."""
+
+    sites: ArrayLike
+    indices: ArrayLike
+    kinds: Integers
+    last_word: int = 0
+
+
 class _Documents(NamedTuple):
     """Attributes of documents, one array element each."""
 
@@ -154,15 +163,8 @@ class BaseCorpus(ABC):
         """Whether each document holds an account number."""
 
     @abstractmethod
-    def generate_query_texts(
-        self,
-        sites: ArrayLike,
-        indices: ArrayLike,
-        kinds: Integers,
-        random: np.random.Generator,
-        last_word: int = 0,
-    ) -> list[str]:
-        """One query for each source document. Queries with different `last_word` differ."""
+    def generate_query_texts(self, plan: QueryPlan, random: np.random.Generator) -> list[str]:
+        """One query for each source document."""
 
     def generate_metadata(self, site: int, indices: Sequence[int]) -> list[dict[str, int]]:
         """Fields for filters: `share` is uniform and independent of the text, and `topic` determines it."""
@@ -176,8 +178,8 @@ class BaseCorpus(ABC):
     ) -> list[tuple[str, int]]:
         """(query text, document index) for the first `document_count` documents of `site`, in rotation."""
         indices = np.arange(pair_count) % document_count
-        kinds = np.full(pair_count, QueryKind.SHORT)
-        texts = self.generate_query_texts(site, indices, kinds, np.random.default_rng([self.seed, site]))
+        kinds, random = np.full(pair_count, QueryKind.SHORT), np.random.default_rng([self.seed, site])
+        texts = self.generate_query_texts(QueryPlan(site, indices, kinds), random)
         return list(zip(texts, indices.tolist(), strict=True))
 
 
@@ -209,15 +211,9 @@ class Corpus(BaseCorpus):
     def find_accounts(self, sites: ArrayLike, indices: ArrayLike) -> NDArray[np.bool_]:
         return self._describe_documents(sites, indices).has_account
 
-    def generate_query_texts(
-        self,
-        sites: ArrayLike,
-        indices: ArrayLike,
-        kinds: Integers,
-        random: np.random.Generator,
-        last_word: int = 0,
-    ) -> list[str]:
+    def generate_query_texts(self, plan: QueryPlan, random: np.random.Generator) -> list[str]:
         """Each query ends with the word of frequency rank `last_word`."""
+        sites, indices, kinds, last_word = plan
         documents = self._describe_documents(sites, indices)
         lengths = random.integers(np.array([5, 50, 2])[kinds], np.array([11, 201, 6])[kinds])
         owners = np.repeat(np.arange(len(lengths)), lengths)
@@ -355,7 +351,7 @@ class QueryGenerator:
             np.searchsorted(self._cumulative_weights, random.random(count) * self._cumulative_weights[-1]),
         )
         sites, indices = self._sites[sources], self._indices[sources]
-        texts = self._corpus.generate_query_texts(sites, indices, kinds, random, self._partition)
+        texts = self._corpus.generate_query_texts(QueryPlan(sites, indices, kinds, self._partition), random)
         labels = np.column_stack([kinds, sites, indices, self._topics[sources]]).tolist()
         return [
             Query(text, 100 if kind == QueryKind.LONG else 10, QueryKind(kind), site, index, topic)

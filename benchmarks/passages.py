@@ -5,7 +5,7 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from benchmarks.corpus import BaseCorpus, Integers, QueryKind, compute_hashes
+from benchmarks.corpus import BaseCorpus, Integers, QueryKind, QueryPlan, compute_hashes
 
 PASSAGES_PER_DOCUMENT = 3
 # The first passages occur in no document.
@@ -38,16 +38,9 @@ class Passages(BaseCorpus):
     def find_accounts(self, sites: ArrayLike, indices: ArrayLike) -> NDArray[np.bool_]:
         return np.zeros(np.shape(indices), np.bool_)
 
-    def generate_query_texts(
-        self,
-        sites: ArrayLike,
-        indices: ArrayLike,
-        kinds: Integers,
-        random: np.random.Generator,
-        last_word: int = 0,
-    ) -> list[str]:
+    def generate_query_texts(self, plan: QueryPlan, random: np.random.Generator) -> list[str]:
         """Every query is an excerpt of its source."""
-        return [select_excerpt(text, random) for text in self.generate_texts(sites, indices)]
+        return [select_excerpt(text, random) for text in self.generate_texts(plan.sites, plan.indices)]
 
     def generate_held_out_query(self, kind: QueryKind, random: np.random.Generator) -> str:
         """A short query is an excerpt of one passage. A long query has 50 to 200 words of several."""

@@ -21,6 +21,7 @@ from pathlib import Path
 import numpy as np
 
 from benchmarks.api import wait_until
+from benchmarks.arguments import create_directory_parser
 from benchmarks.bulk_searches import create_iban, generate_documents, open_client
 from benchmarks.case_notes import CaseNotes
 from tenbridge.cluster.launcher import Launcher
@@ -108,13 +109,9 @@ def time_screening(directory: Path, expected: set[tuple[int, Holder]], arguments
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("directory", type=Path)
-    parser.add_argument("--sites", type=int, default=10)
-    parser.add_argument("--documents", type=int, default=100_000)
-    parser.add_argument("--customers", type=int, default=20_000)
-    parser.add_argument("--replicas", type=int, default=3)
-    parser.add_argument("--runs", type=int, default=3)
+    parser = create_directory_parser(
+        __doc__, sites=10, documents=100_000, customers=20_000, replicas=3, runs=3
+    )
     options, screen_arguments = parser.parse_known_args()
     directory, is_new = options.directory, not options.directory.exists()
     launcher = Launcher(directory)

@@ -6,7 +6,6 @@ It also runs under the interpreter of an older build. A thread runs the jobs, wh
 measures how late its 1 ms sleeps end, as an event loop would.
 """
 
-import argparse
 import inspect
 import itertools
 import time
@@ -18,6 +17,7 @@ from types import SimpleNamespace
 import msgspec
 import numpy as np
 
+from benchmarks.arguments import create_directory_parser
 from benchmarks.corpus import get_corpus
 from benchmarks.index.scan_site import LOADED_ROWS_PER_S, ROWS_PER_BUILD
 from benchmarks.index.scan_worker import read_anonymous_bytes
@@ -87,10 +87,7 @@ def report_phase(name: str, shard: Shard, *arguments: float) -> None:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("directory", type=Path)
-    parser.add_argument("--rows", type=int, default=1_250_000)
-    parser.add_argument("--puts", type=int, default=100_000)
+    parser = create_directory_parser(__doc__, rows=1_250_000, puts=100_000)
     options = parser.parse_args()
     shard = Shard(options.directory, options.rows + options.puts)
     report_phase("Bulk load", shard, options.rows, ROWS_PER_BUILD, LOADED_ROWS_PER_S)

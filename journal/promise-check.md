@@ -611,7 +611,7 @@ Two more runs, on 2d181a6, shared the machine with each other. Neither was repea
 
 ## Demotions, moves and the rewritten search path
 
-A checker that had not read the implementation listed these promises, from the brief and the manual. P1 to P10 are those of `docs/reference/guarantees.md`.
+A checker that had not read the implementation listed these promises, from the specification and the manual. P1 to P10 are those of `docs/reference/guarantees.md`.
 
 | Promise | Checked by |
 |---|---|

@@ -2,7 +2,7 @@
 
 **Found by** the review of the manual, as [contradiction 1](manual-contradictions.md).
 
-**Symptom.** The brief says that sites send only model updates. Term counts qualify: they are masked and become part of the model. Each site's evaluation sums
+**Symptom.** The specification says that sites send only model updates. Term counts qualify: they are masked and become part of the model. Each site's evaluation sums
 and rounded document count do not. The number of identifier probes is the site's exact number of shared documents, up to 128.
 
 **Cause.** Masks hide a harmful update, so only an evaluation on the sites' own data can reject it. The round after the first load needs the counts.

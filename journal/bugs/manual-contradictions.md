@@ -1,11 +1,11 @@
 # The manual contradicted itself
 
-**Found by** a review of the promises of the brief and the manual, which listed 18 contradictions. **Cause:** a limit was recorded on the page of
+**Found by** a review of the promises of the specification and the manual, which listed 18 contradictions. **Cause:** a limit was recorded on the page of
 its component, and the page with the promise was not revisited.
 
 | | Subject | Outcome |
 |---|---|---|
-| 1 | Sites send more than model updates | The manual agrees with itself, but not with the brief. **[Open](evaluation-sums-are-unmasked.md)** for evaluation sums and a rounded document count, as the README says. |
+| 1 | Sites send more than model updates | The manual agrees with itself, but not with the specification. **[Open](evaluation-sums-are-unmasked.md)** for evaluation sums and a rounded document count, as the README says. |
 | 2 | A deleted document "never appears again" | **Open** for a restore, as the README says. A late bank is listed as missing, and never answers under another version. |
 | 3 | Vectors, text and queries stay with their owner | **Open:** none is sent, but [members can infer them](../vector-recovery.md), and confirm a passage word by word. That cannot be refused: a search with terms must omit no match. Each page with the promise links to the risk, and the README lists it. |
 | 4 | Wrong scores after damage | The product verifies each read of an index. The exception is gone. |

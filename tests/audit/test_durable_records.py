@@ -7,7 +7,7 @@ import pytest
 
 from tenbridge.audit.log import RECORD_TIMEOUT_S
 from tests.audit.support import read_log, stall_audit_disk
-from tests.process.support import Gateway, apply_patches, create_cluster, get_data_directory, restore_cluster
+from tests.process.support import apply_patches, create_cluster, get_data_directory
 from tests.support import wait_until
 
 GATEWAY, OWNER_NODE = "site-00-gateway-0", "site-01-node-0"
@@ -24,14 +24,6 @@ def cluster(tmp_path_factory):
         create_cluster(tmp_path_factory.mktemp("durable"), **topology) as cluster,
     ):
         yield cluster
-
-
-@pytest.fixture
-def gateway(cluster):
-    restore_cluster(cluster)
-    gateway = Gateway(cluster)
-    wait_until(lambda: "hits" in gateway.search("cash"))
-    return gateway
 
 
 def measure_duration(function):

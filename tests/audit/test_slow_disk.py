@@ -10,7 +10,7 @@ import pytest
 from tenbridge.audit import chain, log
 from tenbridge.clock import read_clock
 from tests.audit.support import open_log, read_log, stall_audit_disk
-from tests.process.support import Gateway, apply_patches, create_cluster, restore_cluster
+from tests.process.support import apply_patches, create_cluster
 from tests.support import async_waiting, wait_until
 
 GATEWAY, OWNER_NODE = "site-00-gateway-0", "site-01-node-0"
@@ -25,14 +25,6 @@ def cluster(tmp_path_factory):
         create_cluster(tmp_path_factory.mktemp("slow_disk"), **topology) as cluster,
     ):
         yield cluster
-
-
-@pytest.fixture
-def gateway(cluster):
-    restore_cluster(cluster)
-    gateway = Gateway(cluster)
-    wait_until(lambda: "hits" in gateway.search("cash"))
-    return gateway
 
 
 @pytest.mark.parametrize("name", [GATEWAY, OWNER_NODE])

@@ -55,6 +55,14 @@ def run_in_virtual_time(coroutine):
         return runner.run(coroutine)
 
 
+def run_seeded_scenario(run_scenario, seed):
+    """Run in virtual time, and name `seed` in any failure."""
+    try:
+        return run_in_virtual_time(run_scenario(seed))
+    except Exception as error:
+        raise AssertionError(f"seed={seed}: {error!r}") from error
+
+
 def read_time():
     return asyncio.get_running_loop().time()
 

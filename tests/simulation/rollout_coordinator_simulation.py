@@ -11,7 +11,7 @@ from collections import Counter
 
 from tenbridge.errors import TenbridgeError
 from tenbridge.rollout.state import select_newest_model
-from tests.simulation.rollout_consortium import read_time, run_in_virtual_time, start_consortium
+from tests.simulation.rollout_consortium import read_time, run_seeded_scenario, start_consortium
 from tests.simulation.seeds import run_seeds
 
 FAULT_DURATION_S = 60
@@ -150,10 +150,7 @@ async def run_scenario(seed):
 
 
 def simulate_coordinators(seed):
-    try:
-        return run_in_virtual_time(run_scenario(seed))
-    except Exception as error:
-        raise AssertionError(f"seed={seed}: {error!r}") from error
+    return run_seeded_scenario(run_scenario, seed)
 
 
 if __name__ == "__main__":

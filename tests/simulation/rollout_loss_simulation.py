@@ -10,7 +10,7 @@ import random
 from collections import Counter
 
 from tenbridge.errors import OutcomeUnknownError, TenbridgeError, UnavailableError
-from tests.simulation.rollout_consortium import read_time, run_in_virtual_time, start_consortium
+from tests.simulation.rollout_consortium import read_time, run_seeded_scenario, start_consortium
 from tests.simulation.rollout_coordinator_simulation import (
     FAULT_DURATION_S,
     HEALING_TIMEOUT_S,
@@ -220,10 +220,7 @@ async def run_scenario(seed):
 
 
 def simulate_losses(seed):
-    try:
-        return run_in_virtual_time(run_scenario(seed))
-    except Exception as error:
-        raise AssertionError(f"seed={seed}: {error!r}") from error
+    return run_seeded_scenario(run_scenario, seed)
 
 
 if __name__ == "__main__":
