@@ -27,6 +27,7 @@ RECORD = SearchRecord(Query("text", 2, QueryKind.SHORT, 0, 1, 0), 0, 99.9, 100, 
 FIRST_HIT = Hit("site-00", "case-1", 0.9, text="")
 RESPONSE = SearchResponse(2, [FIRST_HIT, Hit("site-01", "case-2", 0.8)], Coverage(1, 10, 10), [])
 PARTIAL = replace(RESPONSE, coverage=Coverage(0.9, 9, 10), missing_sites=[MissingSite("site-09", "timeout")])
+DENSE_RESPONSE = replace(RESPONSE, hits=[FIRST_HIT, Hit("site-01", "case-3", 0.8)], ranking="dense")
 
 
 def list_violated_promises(response, writes=()):
@@ -122,7 +123,7 @@ def test_analysis_counts_misses_and_uses_the_deletes_of_earlier_runs(tmp_path):
         replace(RECORD, status=429, body=b'{"code": "overloaded"}'),
         replace(RECORD, status=0),
         replace(RECORD, body=b"{}"),
-        replace(RECORD, body=msgspec.json.encode(replace(RESPONSE, hits=[], ranking="dense"))),
+        replace(RECORD, body=msgspec.json.encode(DENSE_RESPONSE)),
     ]
     write_records(tmp_path / "0002" / "searches-0", records)
     window = Window(
