@@ -5,7 +5,6 @@ import pytest
 
 ROOT = Path(__file__).parent.parent
 README = ROOT / "README.md"
-CONTENTS = ROOT / "docs/README.md"
 PAGES = sorted((ROOT / "docs").rglob("*.md"))
 
 
@@ -25,7 +24,7 @@ def list_anchors(page):
     return {re.sub(r"[^\w -]", "", heading.lower()).replace(" ", "-") for heading in headings}
 
 
-@pytest.mark.parametrize("page", [README, *PAGES], ids=lambda page: str(page.relative_to(ROOT)))
+@pytest.mark.parametrize("page", [README, *PAGES], ids=lambda page: page.name)
 def test_relative_links_resolve(page):
     broken_links = [
         f"{path}#{anchor}"
@@ -35,6 +34,6 @@ def test_relative_links_resolve(page):
     assert broken_links == []
 
 
-def test_table_of_contents_lists_every_page():
-    unlisted_pages = set(PAGES) - {CONTENTS} - {path for path, _ in list_relative_links(CONTENTS)}
-    assert not unlisted_pages, "add a row to the tables in docs/README.md"
+def test_readme_lists_every_page():
+    unlisted_pages = set(PAGES) - {path for path, _ in list_relative_links(README)}
+    assert not unlisted_pages, "add a row to the table in README.md"

@@ -202,4 +202,5 @@ def _print_request(request: "AccessRequest", as_json: bool) -> None:
 
 
 def _print_content(title: str, metadata: dict[str, Any], text: str | None) -> None:
-    print_text(f"\n{title}: {msgspec.json.encode(metadata).decode()}\n{text or ''}")
+    fields = f" {msgspec.json.encode(metadata).decode()}" if metadata else ""
+    print_text(f"\n{title}:{fields}\n{text or ''}")
