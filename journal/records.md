@@ -93,3 +93,55 @@ until a later put or delete of `ID` succeeds. If the record may have such chunks
 The [upgrade notes](../CHANGELOG.md#rows-and-files-of-earlier-builds) say when that applies, and which documents stay, such as the unmarked chunks of 0.1.0.
 
 `POST /v1/document-reads` returns `is_chunk` and `source`, a string of up to 64 characters in which `tenbridge load` notes a record's input.
+
+## Rows and files of earlier builds
+
+Earlier builds stored a split row as [legacy chunks](../docs/reference/api.md#records) in different shards, where they stay until the row is written. A put or delete of `ID` deletes them before it answers,
+except those that the same request saves, and those up to a put's `chunk_count`.
+
+That step needs every shard, and runs only:
+
+- at the first write of an id that was stored or deleted before the upgrade or a restore;
+- at the first write of an id after a shard that holds an `ID#N` has lost data or imported a backup, which may have revived that chunk;
+- at a delete of an absent id, in a shard that holds such data or has lost data;
+- at every write of an id for which this release has saved an `ID#N` with `is_chunk`.
+
+While the site is [closed](../docs/how-to/backup.md), a write to a shard with upgraded or restored documents first waits until every shard has listed its legacy chunks. So an update there also needs shard 0.
+
+An earlier release saved `ID` last, so its interrupted load can have left chunks of an id that was never stored. A put through the API keeps those, and so does a later delete.
+`tenbridge load` deletes them.
+
+| Stored document | Treatment |
+|---|---|
+| `ID#N` with `is_chunk` false, as after a put to that id | A record of its own. If `ID` has `source` `"row"` and the same `case_id`, `tenbridge delete ID` names it and exits with 1. |
+| `ID#N` with `is_chunk` null, from release 0.1.0 | The API keeps it, because it may be a record of its own. If it has a case and the metadata of `ID`, `tenbridge delete ID` names it and exits with 1. |
+| A row with `source` `"row"` | It has no case, although its `metadata.case_id` is `ID` or `row:ID`. No case filter, listing or deletion includes it. |
+| A row without a case from before commit c6df0b5 | It has no such marker, so it belongs to the case `ID` until it is loaded again. |
+| An id that ends with `#chunk=N` | The node refuses to upgrade, and a restore refuses the backup. Both name the id, and the earlier release still opens that node's data. |
+
+In `except_ids`, `ID` also spares each `ID#N` that has `is_chunk`, but `ID#N` spares only itself.
+
+With `tenbridge load`, an unchanged row keeps its legacy chunks, and so its training pairs.
+A changed row becomes a record, and they are deleted before `load` counts it as saved. Without a flag, it is private if any of them was. If
+that load is interrupted, old chunks can stay until you repeat it.
+
+Two kinds of document `ID#N` may be either a chunk of a loaded row or a row of their own:
+
+- Release 0.1.0 marked no chunks. This concerns its documents with a case other than their own id.
+- A put through the API removes a chunk's marker. This concerns such a document if the row becomes private while it is shared, or if the row
+  contains its text and only one of them is private.
+
+Unless the input has that id as a row, it is refused, and `--rejects FILE` lists the documents.
+
+| Option | Effect |
+|---|---|
+| `--legacy-chunks delete` | They are chunks, and are deleted when their rows are saved |
+| `--legacy-chunks keep` | They are rows, and stay. If some are chunks, delete those first. |
+
+A row whose id is that of a legacy chunk is rejected, unless the same command loads the row of that chunk.
+
+`--replace-cases` keeps a text file that an earlier build stored with its name as its case. It also keeps, and reports as rejected, a document that has the case's id as its own and may be a split row without a case.
+
+Release 0.1.0 stored files that differ only in their suffix under one id. A file without a flag is rejected if a private document has its path without the suffix as its id, and belongs to another file of the input. Pass `--default-flag`.
+
+An access request that ended under release 0.1.0 has no `end_reason`.
