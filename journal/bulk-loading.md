@@ -47,7 +47,7 @@ export; these are fixed. `15,000` and `15.000` stay rejected until `--decimal-se
 
 ## Rates of 0.2.0
 
-Three runs each of [`benchmarks.load_rate`](../docs/performance/benchmarks.md#loads): CSV into an empty site with 3 nodes, 4 shards and the hashed encoder, start-up included.
+Three runs each of [`benchmarks.load_rate`](../benchmarks/README.md#loads): CSV into an empty site with 3 nodes, 4 shards and the hashed encoder, start-up included.
 All processes ran on one otherwise idle 32-core AMD EPYC virtual machine, alternately with commit c6df0b5.
 
 | Rows | Size | Seconds | Documents/s | Peak memory of `load` | Documents/s of c6df0b5 |
