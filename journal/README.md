@@ -79,6 +79,7 @@ The causes of fixed bugs are in [`bugs/`](bugs/README.md).
 - [Moving replicas while a site serves](placement.md)
 - [Probing a number of lists instead of a range of scores](probing-by-list-count.md)
 - [The black-box check of the guarantees](promise-check.md)
+- [Which promise has which checker](promise-map.md)
 - [A single put's time on the event loop](put-cost.md)
 - [Reading broken exports](reading-broken-exports.md)
 - [Threads for searches that read documents](reading-threads.md)

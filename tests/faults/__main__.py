@@ -4,17 +4,20 @@ import argparse
 import asyncio
 import shutil
 import sys
+from functools import partial
 from pathlib import Path
 
 import msgspec
 
 from tests.faults import disks
+from tests.faults.audit_trail import AuditedMachine
+from tests.faults.backup_workload import restore_backups
 from tests.faults.cluster_file import load_cluster_file
 from tests.faults.conditions import RELEASED_FIELDS
 from tests.faults.demotion import DemotionInjector, RandomDemotionInjector
 from tests.faults.document_workload import WorkloadSize
 from tests.faults.failover import FailoverInjector
-from tests.faults.history import Parameters, Recorder
+from tests.faults.history import Parameters, Recorder, load_history
 from tests.faults.injector import ExternalInjector
 from tests.faults.inspection import create_leak_patterns, inspect_contents, inspect_indexes
 from tests.faults.machine import Machine, enter_private_namespaces
@@ -22,6 +25,7 @@ from tests.faults.registers import SEARCHABLE_WITHIN_S
 from tests.faults.report import check_history
 from tests.faults.runner import record_run
 from tests.faults.schedule import LocalInjector
+from tests.faults.sharing_races import SharingRaceInjector, SharingRaceWorkload
 from tests.faults.sharing_workload import record_sharing_run
 from tests.faults.upgrades import RandomUpgradeInjector, UpgradeInjector
 from tests.faults.watch_workload import record_watch_run
@@ -35,7 +39,7 @@ REPAIR_DELAY_S = 4
 def parse_arguments():
     workload = argparse.ArgumentParser(add_help=False)
     workload.add_argument("output_directory", type=Path, help="a new directory for the history and report")
-    workload.set_defaults(spares=0)
+    workload.set_defaults(spares=0, backups=False)
     workload.add_argument("--seed", type=int, default=0)
     workload.add_argument("--duration", type=float, default=120, help="seconds of faults")
     workload.add_argument("--documents", type=int, default=4000, help="initial documents per site")
@@ -48,12 +52,17 @@ def parse_arguments():
     scenario.add_argument("--cursors", action="store_true", help="add searches that follow their cursors")
     scenario.add_argument("--sharing", action="store_true", help="run the share filter workload instead")
     scenario.add_argument("--watches", action="store_true", help="run the workload of watches instead")
+    workload.add_argument("--listings", action="store_true", help="add listings of each site's documents")
+    workload.add_argument("--tokens", action="store_true", help="add named tokens and their revocations")
     workload.add_argument("--full-recall", action="store_true", help="the consortium has recall_target=1")
     workload.add_argument("--abstaining-sites", type=int, default=0, help="so many opt out of training")
     workload.add_argument("--min-cutovers", type=int, default=1)
     workload.add_argument("--min-coverage", type=float, default=0.6, help="the consortium's setting")
     workload.add_argument("--round-timeout", type=float, default=30, help="the consortium's round_timeout_s")
     topology = argparse.ArgumentParser(add_help=False, parents=[workload])
+    topology.add_argument(
+        "--audit", action="store_true", help="add crashes after responses; check audit logs"
+    )
     topology.add_argument("--sites", type=int, default=4)
     topology.add_argument("--shards", type=int, default=4)
     topology.add_argument("--gateway-processes", type=int, default=1, help="each gateway's min_processes")
@@ -65,6 +74,7 @@ def parse_arguments():
     command.add_argument("--nodes-per-site", type=int, default=4)
     command.add_argument("--spares", type=int, default=0, help="per site; replicas then move all the time")
     command.add_argument("--unprivileged", action="store_true", help="no partitions and no full disks")
+    command.add_argument("--backups", action="store_true", help="add backups; restore some afterwards")
     command.add_argument("--slow-disks", action="store_true", help="also delay single processes' fsync calls")
     injector = command.add_mutually_exclusive_group()
     injector.add_argument(
@@ -82,6 +92,14 @@ def parse_arguments():
         help="also upgrade, downgrade and finalise",
     )
     command.set_defaults(function=run_locally, injector_type=LocalInjector)
+    command = commands.add_parser("races", parents=[topology], help="change sharing beside stale replicas")
+    command.set_defaults(
+        function=run_locally,
+        injector_type=SharingRaceInjector,
+        nodes_per_site=6,
+        unprivileged=False,
+        slow_disks=False,
+    )
     command = commands.add_parser("upgrade", parents=[topology], help="a rolling upgrade without faults")
     command.set_defaults(
         function=run_locally,
@@ -126,7 +144,12 @@ def parse_arguments():
     command.set_defaults(
         function=lambda arguments: check_history(arguments.output_directory, arguments.staleness)
     )
-    return parser.parse_args()
+    arguments = parser.parse_args()
+    options = {name for name, value in vars(arguments).items() if value}
+    is_race = getattr(arguments, "injector_type", None) is SharingRaceInjector
+    if (is_race or options & {"sharing", "watches"}) and options & {"listings", "tokens", "backups"}:
+        parser.error("--listings, --tokens and --backups need the usual workload")
+    return arguments
 
 
 async def record_history(arguments, cluster, injector):
@@ -155,11 +178,17 @@ async def record_history(arguments, cluster, injector):
         arguments.large_k,
         arguments.shards if arguments.spares else 0,
         has_cursors=arguments.cursors,
+        has_listings=arguments.listings,
+        has_tokens=arguments.tokens,
+        has_backups=arguments.backups,
     )
     with Recorder(arguments.output_directory, parameters) as recorder:
         record = record_sharing_run if arguments.sharing else record_run
         record = record_watch_run if arguments.watches else record
+        if isinstance(injector, SharingRaceInjector):
+            record = partial(record_sharing_run, workload_type=SharingRaceWorkload)
         await record(cluster, injector, recorder, arguments.seed, arguments.duration, size)
+    return recorder
 
 
 def list_cluster_options(arguments):
@@ -184,19 +213,29 @@ def run_locally(arguments):
         enter_private_namespaces()
     output_directory = arguments.output_directory.resolve()
     output_directory.mkdir(parents=True)
-    machine = Machine(output_directory / "cluster", not arguments.unprivileged, arguments.gateway_processes)
+    machine_type = AuditedMachine if arguments.audit else Machine
+    machine = machine_type(
+        output_directory / "cluster", not arguments.unprivileged, arguments.gateway_processes
+    )
     if arguments.slow_disks:
         machine.preload_sync_delay()
 
     async def run_cluster():
         try:
             await machine.start_cluster(list_cluster_options(arguments))
-            await record_history(arguments, machine.cluster, arguments.injector_type(machine, arguments.seed))
+            injector = arguments.injector_type(machine, arguments.seed)
+            return await record_history(arguments, machine.cluster, injector)
         finally:
             await machine.stop_cluster()
             shutil.rmtree(output_directory / "old_disks", ignore_errors=True)
 
-    asyncio.run(run_cluster())
+    recorder = asyncio.run(run_cluster())
+    with recorder:
+        if arguments.audit:
+            machine.collect_audit_logs(recorder)
+        if arguments.backups:
+            options = [f"--sites={arguments.sites}", f"--shards={arguments.shards}"]
+            asyncio.run(restore_backups(load_history(output_directory), recorder, options))
     has_passed = check_history(output_directory)
     if machine.is_privileged and not has_passed:
         # The processes' file systems end with this process.

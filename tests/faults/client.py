@@ -65,6 +65,23 @@ class RecordingClient:
         record = self._create_gateway_record("get", site, {"id": document_id})
         return await self._send(record, "GET", format_document_path(document_id), site.tokens["analyst"], 5)
 
+    async def list_documents(self, site, walk, cursor, limit):
+        record = self._create_gateway_record("listing", site, {"walk": walk})
+        parameters = {"limit": limit} | ({"cursor": cursor} if cursor else {})
+        return await self._send(record, "GET", "/v1/documents", site.tokens["loader"], 5, params=parameters)
+
+    async def create_token(self, site, name):
+        record = self._create_gateway_record("token_creation", site, {"name": name, "role": "analyst"})
+        return await self._send(record, "POST", "/v1/tokens", site.tokens["admin"], 10, json=record.request)
+
+    async def revoke_token(self, site, name):
+        record = self._create_gateway_record("token_revocation", site, {"name": name})
+        return await self._send(record, "DELETE", f"/v1/tokens/{name}", site.tokens["admin"], 10)
+
+    async def use_token(self, site, name, secret, url=None):
+        record = self._create_gateway_record("token_use", site, {"name": name}, url)
+        return await self._send(record, "GET", "/v1/identity", secret, 5)
+
     async def get_site_status(self, site, url=None):
         record = self._create_gateway_record("site_status", site, {}, url)
         return await self._send(record, "GET", "/v1/status", site.tokens["admin"], 5)
@@ -165,6 +182,7 @@ class RecordingClient:
                 body = await response.read()
             record.status = response.status
             record.retry_after = response.headers.get("Retry-After")
+            record.request_id = response.headers.get("X-Request-Id")
             record.response = self._decode_body(record, body)
         except (aiohttp.ClientError, OSError) as error:
             record.response = {"code": type(error).__name__}

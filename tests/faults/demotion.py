@@ -113,9 +113,9 @@ class DemotionInjector(LocalInjector):
         )
         await machine.kill(names)
         if fault_type == "roll_back_voter":
-            await asyncio.to_thread(disks.copy_directory, old_disk, directory)
+            await machine.replace_disk(names[0], old_disk)
         elif fault_type == "empty_voter":
-            await asyncio.to_thread(disks.clear_directory, directory)
+            await machine.replace_disk(names[0])
         await machine.start(names)
         await _wait_until(has_resumed, client, site, dead_name)
         await asyncio.sleep(OBSERVATION_S)

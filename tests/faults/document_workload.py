@@ -46,6 +46,9 @@ class WorkloadSize:
     # The number of shards per site, if their replicas are to move.
     moved_shard_count: int = 0
     has_cursors: bool = False
+    has_listings: bool = False
+    has_tokens: bool = False
+    has_backups: bool = False
 
 
 class DocumentWorkload:

@@ -165,7 +165,7 @@ def reserve_registry(fault):
 async def empty_disks(fault, names):
     await fault.machine.kill(names)
     for name in names:
-        await asyncio.to_thread(disks.clear_directory, fault.machine.get_data_directory(name))
+        await fault.machine.replace_disk(name)
     await asyncio.sleep(fault.generator.uniform(0, 3))
 
 
@@ -181,7 +181,7 @@ async def roll_back_disks(fault, names):
     await fault.hold()
     await fault.machine.kill(names)
     for name, copy in copies.items():
-        await asyncio.to_thread(disks.copy_directory, copy, fault.machine.get_data_directory(name))
+        await fault.machine.replace_disk(name, copy)
 
 
 async def corrupt_segment(fault):
@@ -225,11 +225,9 @@ async def delay_disk_syncs(fault):
     role = fault.generator.choice(["node", "node", "node", "gateway", "coordinator"])
     (name,) = fault.reserve([fault.choose_name(role)])
     fault.details["delay_ms"] = delay_ms = fault.generator.choice([200, 1_000, 4_000, 60_000])
-    delay_file = fault.machine.sync_delay_directory / str(fault.machine.cluster.get_process(name).pid)
-    delay_file.write_bytes(bytes(delay_ms))
-    await asyncio.sleep(MIN_SLOW_DISK_DURATION_S)
-    await fault.hold()
-    delay_file.unlink()
+    with fault.machine.delay_syncs([name], delay_ms):
+        await asyncio.sleep(MIN_SLOW_DISK_DURATION_S)
+        await fault.hold()
 
 
 async def crash_coordinator_in_phase(fault):

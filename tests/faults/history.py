@@ -27,6 +27,7 @@ class Record(msgspec.Struct, omit_defaults=True):
     response: dict[str, Any] = {}
     retry_after: str | None = None
     is_batch_entry: bool = False
+    request_id: str | None = None
 
 
 def is_feature_search(record):
@@ -78,7 +79,7 @@ class Recorder:
         self._path = output_directory / "history.jsonl"
 
     def __enter__(self):
-        self._file = self._path.open("wb")
+        self._file = self._path.open("ab")
         return self
 
     def __exit__(self, *_):

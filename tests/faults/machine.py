@@ -5,7 +5,7 @@ import os
 import signal
 import subprocess
 import sys
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from tests.faults import disks
@@ -69,6 +69,22 @@ class Machine:
         definition = f'-DSYNC_DELAY_DIRECTORY="{directory}"'
         subprocess.run(["cc", "-shared", "-fPIC", definition, "-o", library, source], check=True)
         os.environ["LD_PRELOAD"] = str(library)
+
+    @contextmanager
+    def delay_syncs(self, names, delay_ms):
+        paths = [self.sync_delay_directory / str(self.cluster.get_process(name).pid) for name in names]
+        for path in paths:
+            path.write_bytes(bytes(delay_ms))
+        yield
+        for path in paths:
+            path.unlink()
+
+    async def replace_disk(self, name, source=None):
+        """Give the stopped process a copy of the directory `source`, or else an empty disk."""
+        if source:
+            await asyncio.to_thread(disks.copy_directory, source, self.get_data_directory(name))
+        else:
+            await asyncio.to_thread(disks.clear_directory, self.get_data_directory(name))
 
     async def start_cluster(self, options):
         await self._run_cluster_command("up", *options)

@@ -6,6 +6,8 @@ import msgspec
 
 from tests.faults.analysis import Analysis
 from tests.faults.checkers import CHECKERS
+from tests.faults.checkers.audit_trail import check_audit_trail
+from tests.faults.checkers.shared_lists import check_shared_lists
 from tests.faults.checkers.sharing import check_sharing
 from tests.faults.checkers.watches import check_watches
 from tests.faults.demotion import check_demotion
@@ -25,9 +27,13 @@ def check_history(output_directory, staleness_s=SEARCHABLE_WITHIN_S):
     results = {}
     checkers = CHECKERS | {"failover": check_failover, "demotion": check_demotion}
     if analysis.history.select("sharing_write"):
-        checkers = {"sharing": check_sharing}
+        checkers = {
+            "sharing": check_sharing,
+            "shared_lists": check_shared_lists,
+            "audit_trail": check_audit_trail,
+        }
     if analysis.history.select("watch_write"):
-        checkers = {"watches": check_watches}
+        checkers = {"watches": check_watches, "audit_trail": check_audit_trail}
     for name, checker in checkers.items():
         violations = [{"message": message, "records": records} for message, records in checker(analysis)]
         results[name] = {"violation_count": len(violations), "violations": violations[:SAVED_VIOLATION_COUNT]}

@@ -7,6 +7,7 @@ from contextlib import aclosing, asynccontextmanager, suppress
 
 from tests.faults.access_workload import AccessWorkload
 from tests.faults.audit import is_site_healthy, poll_until, read_everything, wait_for_recovery
+from tests.faults.backup_workload import BackupWorkload
 from tests.faults.case_workload import CaseWorkload
 from tests.faults.client import RecordingClient
 from tests.faults.condition_workload import ConditionWorkload
@@ -16,11 +17,13 @@ from tests.faults.erasure_workload import ErasureWorkload
 from tests.faults.history import Record
 from tests.faults.injector import FaultInjector
 from tests.faults.large_k_workload import LargeKWorkload
+from tests.faults.listing_workload import ListingWorkload
 from tests.faults.model_workload import ModelWorkload
 from tests.faults.move_workload import MoveWorkload
 from tests.faults.policy_workload import PolicyWorkload
 from tests.faults.private_flag_workload import PrivateFlagWorkload
 from tests.faults.registers import SEARCHABLE_WITHIN_S
+from tests.faults.token_workload import TokenWorkload
 
 STAGE_TIMEOUT_S = 180
 # The workload probes a put only after `SEARCHABLE_WITHIN_S`, and the faults can end sooner.
@@ -45,6 +48,12 @@ async def record_run(cluster, injector: FaultInjector, recorder, seed, duration_
             workloads += [policies, erasures]
         if workload_size.has_cursors:
             workloads.append(CursorWorkload(client, random.Random(f"{seed}/cursors"), documents))
+        if workload_size.has_listings:
+            workloads.append(ListingWorkload(client, random.Random(f"{seed}/listings")))
+        if workload_size.has_tokens:
+            workloads.append(TokenWorkload(client, random.Random(f"{seed}/tokens")))
+        if workload_size.has_backups:
+            workloads.append(BackupWorkload(client))
         moves = None
         if shard_count := workload_size.moved_shard_count:
             workloads.append(

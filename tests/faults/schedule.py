@@ -8,6 +8,7 @@ import time
 from collections import Counter
 from contextlib import suppress
 
+from tests.faults.audit_trail import AuditedMachine, crash_after_response
 from tests.faults.fault import Episode, Fault
 from tests.faults.fault_types import (
     GATEWAY_CHILD_FAULTS,
@@ -82,6 +83,8 @@ class LocalInjector:
             counts |= GATEWAY_CHILD_FAULTS
         if self._machine.sync_delay_directory:
             counts[delay_disk_syncs] = 6
+        if isinstance(self._machine, AuditedMachine):
+            counts[crash_after_response] = 16
         faults = list(Counter(counts).elements())
         while True:
             yield from self._generator.sample(faults, len(faults))

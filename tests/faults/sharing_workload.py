@@ -34,6 +34,8 @@ class SharingClient(RecordingClient):
 
 
 class SharingWorkload:
+    search_k = GROUP_COUNT * GROUP_SIZE * MAX_CHUNK_COUNT
+
     def __init__(self, client, generator):
         self._client = client
         self._generator = generator
@@ -57,6 +59,13 @@ class SharingWorkload:
             await self._write_document(site, f"0-{index}", private=False)
 
     async def change_policy(self, site):
+        await self._change_policy(site)
+        await self.search_documents(site)
+
+    async def finish_run(self):
+        await asyncio.gather(*map(self.share_all_documents, self._client.cluster.sites))
+
+    async def _change_policy(self, site):
         generator = self._generator
         names = [each for each in ("*", self._choose_member(site).name) if generator.random() < 0.7]
         request = {
@@ -67,19 +76,17 @@ class SharingWorkload:
             "default_private": generator.random() < 0.5,
         }
         await self._repeat_write("sharing_policy", site, "admin", "PATCH", "/v1/policy", request, request)
-        await self.search_documents(site)
 
     async def share_all_documents(self, site):
         """Return once a member has searched the site without a filter, so that every document was due."""
         await self._repeat_write(
             "sharing_policy", site, "admin", "PATCH", "/v1/policy", DEFAULT_POLICY, DEFAULT_POLICY
         )
+        await poll_until(self._search_all_sites, site)
 
-        async def is_searched():
-            record = await self.search_documents(site)
-            return record.status == 200 and not record.response["missing_sites"]
-
-        await poll_until(is_searched)
+    async def _search_all_sites(self, site, member=None):
+        record = await self.search_documents(site, member)
+        return record.status == 200 and not record.response["missing_sites"] and record
 
     async def change_document(self, site, group):
         name, choice = f"{group}-{self._generator.randrange(GROUP_SIZE)}", self._generator.random()
@@ -90,13 +97,19 @@ class SharingWorkload:
             await self._write_document(site, name, private=False if choice < 0.6 else None)
         await self.search_documents(site)
 
-    async def search_documents(self, site):
-        body = {"query": get_account(site.name), "k": GROUP_COUNT * GROUP_SIZE * MAX_CHUNK_COUNT}
+    async def search_documents(self, site, member=None):
+        body = {"query": get_account(site.name), "k": self.search_k}
         if self._generator.random() < 0.7:
             body["purpose"] = "share filter check"
         request = body | {"owner": site.name}
         return await self._client.call_gateway(
-            "sharing_search", self._choose_member(site), "analyst", "POST", "/v1/search", request, body
+            "sharing_search",
+            member or self._choose_member(site),
+            "analyst",
+            "POST",
+            "/v1/search",
+            request,
+            body,
         )
 
     async def request_document(self, site):
@@ -135,7 +148,7 @@ class SharingWorkload:
         tier, chunk_count = self._generator.choice(TIERS), self._generator.randint(1, MAX_CHUNK_COUNT)
         chunks = [f"payment to {get_account(site.name)}"] * chunk_count
         body = {"chunks": chunks, "metadata": {"tier": tier, "constant": 1}, "private": private}
-        request = {"id": name, "tier": tier, "private": private}
+        request = {"id": name, "tier": tier, "private": private, "chunk_count": chunk_count}
         await self._repeat_write(
             "sharing_write", site, "loader", "PUT", format_document_path(name), request, body
         )
@@ -147,15 +160,17 @@ class SharingWorkload:
             record = await self._client.call_gateway(
                 kind, site, role, method, path, request | {"key": key}, body, key
             )
-            return record.status == 200
+            return record.status == (201 if method == "POST" else 200)
 
         await poll_until(is_acknowledged)
 
 
-async def record_sharing_run(cluster, injector, recorder, seed, duration_s, workload_size):
+async def record_sharing_run(
+    cluster, injector, recorder, seed, duration_s, workload_size, workload_type=SharingWorkload
+):
     generator = random.Random(f"{seed}/sharing")
     async with aclosing(SharingClient(cluster, recorder, generator)) as client:
-        models, workload = ModelWorkload(client, generator), SharingWorkload(client, generator)
+        models, workload = ModelWorkload(client, generator), workload_type(client, generator)
         async with asyncio.timeout(STAGE_TIMEOUT_S):
             await poll_until(models.list_models)
             await asyncio.gather(*(poll_until(is_site_healthy, client, site) for site in cluster.sites))
@@ -170,6 +185,6 @@ async def record_sharing_run(cluster, injector, recorder, seed, duration_s, work
                 await asyncio.sleep(start_time + MIN_WORKLOAD_S - time.monotonic())
                 stopping.set()
                 await asyncio.wait(clients)
-                await asyncio.gather(*map(workload.share_all_documents, cluster.sites))
+                await workload.finish_run()
             for task in clients:
                 task.cancel()

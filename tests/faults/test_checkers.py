@@ -344,6 +344,10 @@ def test_violation_is_reported(history, checker_name, expected_message, change):
 def test_every_checker_has_a_violation_test():
     checkers_with_own_module = {
         "cursors",
+        "listings",
+        "tokens",
+        "backups",
+        "audit_trail",
         "conditions",
         "access",
         "identifiers",

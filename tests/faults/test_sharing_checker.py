@@ -32,8 +32,8 @@ def create_fault_stage(start, end):
 
 
 RECORDS = [
-    create_change("sharing_write", 0, id="high", tier="high", private=None),
-    create_change("sharing_write", 2, id="low", tier="low", private=False),
+    create_change("sharing_write", 0, id="high", tier="high", private=None, chunk_count=1),
+    create_change("sharing_write", 2, id="low", tier="low", private=False, chunk_count=1),
     create_change(
         "sharing_policy",
         50,

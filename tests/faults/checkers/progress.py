@@ -19,6 +19,8 @@ OTHER_STATUSES = {
     "notice": {403, 404, 409},
     "policy_change": {409},
     "policy_duplicate": {409},
+    "token_creation": {201},
+    "token_use": {401},
     "access_request": {403, 404},
     "access_read": {403, 404},
     "access_approval": {409},
