@@ -1,6 +1,7 @@
 """One load process: sends its share of the schedule and records the replies without interpreting them."""
 
 import asyncio
+import contextlib
 import gc
 import itertools
 import math
@@ -14,6 +15,7 @@ import time
 import uuid
 from collections import deque
 from collections.abc import Callable
+from multiprocessing.connection import Connection
 from pathlib import Path
 
 import msgspec
@@ -28,11 +30,12 @@ from benchmarks.http_client import ConnectionPool, Request, format_request
 from benchmarks.parallel import PROCESS_CONTEXT
 from benchmarks.profiles import P99_LIMIT_S, Dataset, RunOptions
 from benchmarks.records import NEVER, SearchRecord, WriteRecord, decode_search_response, write_records
-from benchmarks.workload import PUTS_PER_QUERY, SLOT_S, Arrival, Workload, Write
+from benchmarks.workload import PUTS_PER_QUERY, SLOT_S, Arrival, Workload, Write, compute_origin_weights
 from tenbridge.protocol.api import DEFAULT_RANKING
 
 WARM_UP_S = 2
 
+_FIRST_SLOT = -round(WARM_UP_S / SLOT_S)
 _LOOKAHEAD_S = 0.3
 _SEARCH_TIMEOUT_S = 2
 _WRITE_TIMEOUT_S = 15
@@ -92,15 +95,17 @@ class _Gateway:
 
 
 class LoadGenerator:
-    def __init__(self, plan: LoadPlan, partition: int, shared: SharedState) -> None:
+    def __init__(self, plan: LoadPlan, partition: int, shared: SharedState, schedule: Connection) -> None:
         self.searches: list[SearchRecord] = []
         self.writes: list[WriteRecord] = []
         self._plan = plan
         self._partition = partition
         self._shared = shared
-        self._workload = Workload(plan.dataset, plan.options, plan.run_number, partition, plan.process_count)
+        self._schedule = schedule
         context = ssl.create_default_context(cafile=plan.cluster.ca_file)
-        site_rates = self._workload.origin_weights * plan.options.rate / plan.process_count
+        site_rates = (
+            compute_origin_weights(plan.dataset, plan.options) * plan.options.rate / plan.process_count
+        )
         self._site_gateways = site_gateways = [
             [
                 _Gateway(url, site, context, rate / max(len(site.gateway_urls) - 1, 1))
@@ -122,14 +127,15 @@ class LoadGenerator:
     async def run(self) -> None:
         shared = self._shared
         await asyncio.gather(*(each.open_connections() for each in self._gateways))
+        await asyncio.to_thread(self._schedule.poll, None)
         shared.is_ready[self._partition] = True
         while shared.start_time.value == NEVER and not self._is_stopped():
             await asyncio.sleep(0.01)
-        slot = -round(WARM_UP_S / SLOT_S)
+        slot = _FIRST_SLOT
         while True:
             horizon = min(time.monotonic() + _LOOKAHEAD_S, shared.stop_time.value)
             while shared.start_time.value + slot * SLOT_S < horizon:
-                self._arrivals.extend(self._workload.generate_slot(slot))
+                self._arrivals.extend(self._schedule.recv())
                 slot += 1
             if self._timer is None:
                 self._send_due_arrivals()
@@ -268,12 +274,27 @@ async def _request_status(pool: ConnectionPool, message: bytes) -> int:
     return await reply
 
 
+def _generate_schedule(plan: LoadPlan, partition: int, schedule: Connection) -> None:
+    """Runs in its own process, because a slot's texts would hold the event loop for 2 to 6 ms."""
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    workload = Workload(plan.dataset, plan.options, plan.run_number, partition, plan.process_count)
+    with contextlib.suppress(ConnectionError):
+        for slot in itertools.count(_FIRST_SLOT):
+            schedule.send(workload.generate_slot(slot))
+
+
 def run_load_process(plan: LoadPlan, partition: int, shared: SharedState) -> None:
     # The driver handles an interrupt by setting `stop_time`, so that the history of writes stays complete.
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     _, max_open_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (max_open_files, max_open_files))
-    generator = LoadGenerator(plan, partition, shared)
+    # A socket pair holds several slots, and a pipe less than one.
+    schedule, sender = PROCESS_CONTEXT.Pipe(duplex=True)
+    with sender:
+        PROCESS_CONTEXT.Process(
+            target=_generate_schedule, args=(plan, partition, sender), daemon=True
+        ).start()
+    generator = LoadGenerator(plan, partition, shared, schedule)
     # A full collection over the growing record lists would pause the schedule.
     gc.disable()
     try:

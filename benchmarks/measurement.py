@@ -27,7 +27,7 @@ from benchmarks.resources import ResourceMonitor, ResourceUsage, measure_directo
 
 WINDOW_FILE_NAME = "window.json"
 
-_QUERIES_PER_LOAD_PROCESS = 2_000
+_QUERIES_PER_LOAD_PROCESS = 1_000
 _POLL_INTERVAL_S = 0.25
 _POLLS_PER_SAMPLE = 4
 _POLLS_PER_PROGRESS_LINE = 40

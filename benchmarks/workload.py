@@ -40,6 +40,11 @@ class Arrival(NamedTuple):
     operation: Query | Write
 
 
+def compute_origin_weights(dataset: Dataset, options: RunOptions) -> np.ndarray:
+    site_count = dataset.site_count
+    return np.eye(1, site_count)[0] if options.single_origin else compute_zipf_weights(site_count)
+
+
 class Workload:
     """The share of one load process. All processes of a run have their bursts in the same slots."""
 
@@ -53,9 +58,7 @@ class Workload:
         self._queries = QueryGenerator(self._corpus, self._site_sizes, run_number, partition)
         self._random = np.random.default_rng([dataset.seed, run_number, partition, 1])
         self._burst_random = np.random.default_rng([dataset.seed, run_number])
-        self.origin_weights = compute_zipf_weights(dataset.site_count)
-        if options.single_origin:
-            self.origin_weights = np.eye(1, dataset.site_count)[0]
+        self.origin_weights = compute_origin_weights(dataset, options)
         self._hot_id_bounds = np.cumsum(compute_zipf_weights(HOT_ID_COUNT))
         # New texts come from a range of corpus indices that no other run, process or bulk load uses.
         self._next_content = run_number << 40 | partition << 32
