@@ -72,12 +72,13 @@ With 8 nodes per site at 60 queries/s, a cutover (696 queries, maximum 113 ms) a
 Requests rotate over a site's nodes. A node is skipped while its recent latency, or the age of its oldest unanswered request,
 exceeds the site's typical service time by a quarter and 1 ms. It is also skipped while it *catches up*: it was disconnected, a replica lags or lacks vectors,
 or most of its rows are not indexed. That ends once at most 65,536 rows lack a vector segment, and 16,384 a term segment. A skipped node is pinged, and is still asked when no other answers.
+A node scans its own replicas unless its recent latency exceeds the delay of a shard hedge.
 A node that returns or joins gets one in 17 of its turns, and all after eight prompt replies.
 
 | Further attempt | Sent | Runs |
 |---|---|---|
-| Shard hedge, by a node | After the round trip, 3 ms and twice the typical service time, and not before twice its own scan's queueing delay and CPU time. If that scan has not reached a queue, after 1 ms and twice the usual queueing delay. | At once |
-| Backup, by a gateway | With the first request, to a second node of a distant site | Unless the first node answers, or reports a long scan, within a hedge delay and an audit write. A node without an idle scan thread postpones it while the first node answers other searches. |
+| Shard hedge, by a node | After the round trip, 3 ms and twice the typical service time, and not before twice its own scan's queueing delay and CPU time. If that scan has not reached a queue, after 1 ms. | At once |
+| Backup, by a gateway | With the first request, to a second node of a distant site, unless that node's service time exceeds the round trip | Unless the first node answers, or reports a long scan, within a hedge delay and an audit write. A node without an idle scan thread postpones it while the first node answers other searches. One with an idle thread starts a short search at once if the first node was late in one of its last three. |
 | Site hedge, by a gateway | After the round trip, 6 ms and twice the typical service time, and once the site is twice as late as the batch's median site. Not while its node reports progress, which it does for a scan of over 3 ms that gets half a core. | At once |
 | Failover | After an error, or 300 ms without any message | At once |
 

@@ -69,3 +69,28 @@ def test_site_is_hedged_only_once_its_reports_of_progress_stop(elapsed_s, expect
 
 def test_silent_nodes_are_replaced_although_most_sites_are_late():
     assert len(list_hedged_sites(6, 10, 3 * HEDGE_DELAY_S, receive_timeout_s=2 * HEDGE_DELAY_S)) == 6
+
+
+@pytest.mark.parametrize(
+    ("service_times_s", "expected_count"),
+    [
+        ((0.005, 0.005, 0.005), 1),
+        ((0.005, 0.005, 0.04), 1),
+        ((0.005, 0.04, 0.04), 0),
+        ((0.04, 0.04, 0.04), 0),
+    ],
+)
+def test_node_that_needs_longer_than_the_round_trip_gets_no_backup(service_times_s, expected_count):
+    async def count_backups():
+        network = FakeNetwork(Identity("site-00", "gateway", "gateway"), 1, lambda _: lambda _: None)
+        targets = list(map(create_peer_target, network.sites["site-00"]))
+        for target, service_time_s in zip(targets, service_times_s, strict=True):
+            target.link.round_trip_s, target.service_time_s = 0.03, service_time_s
+        fanout = AcceptingFanout(network, READ_ROWS, 1.0, 1e12)
+        route = Route(targets, HedgePolicy(2, HEDGE_DELAY_S, 1e6, 128))
+        backup_count = fanout.start_calls([("site-00", route)], backup_round_trip_s=0.015)
+        assert sum(len(target.link.requests) for target in targets) == 1 + backup_count
+        fanout.stop_fanout()
+        return backup_count
+
+    assert asyncio.run(count_backups()) == expected_count

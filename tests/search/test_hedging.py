@@ -249,3 +249,11 @@ def test_one_expensive_query_does_not_exclude_a_node_for_long():
     harness.serve_requests(60, dict.fromkeys("abc", 0.002))
     harness.serve_requests(3, {"a": 1.0, "b": 0.002, "c": 0.002})
     assert "a" in harness.serve_requests(300, dict.fromkeys("abc", 0.002))
+
+
+@pytest.mark.parametrize(("service_time_s", "expected_name"), [(0.013, "a"), (0.015, "b")])
+def test_preferred_node_is_skipped_only_if_its_attempt_would_be_hedged(service_time_s, expected_name):
+    targets = [Target(name, FakeLink(), lambda: None) for name in "ab"]
+    route = Route(targets, HedgePolicy(2, 0.01, 0.3, 256), preferred_target=targets[0])
+    route.service_time_s, targets[0].service_time_s = 0.002, service_time_s
+    assert route.select_target(START).name == expected_name

@@ -54,7 +54,10 @@ class FlatFanout(FanoutDriver[str, ReplyT], Generic[ReplyT]):
         raise NotImplementedError
 
     def start_calls(self, routes: Iterable[tuple[str, Route]], backup_round_trip_s: float) -> int:
-        """A target that is farther than `backup_round_trip_s` gets a backup. Returns their number."""
+        """A target that is farther than `backup_round_trip_s` gets a backup. Returns their number.
+
+        A backup saves at most that round trip. A node that needs longer is overloaded, and gets none.
+        """
         now, method, handle_result = self.start_time, self._method, self._handle_first_result
         timeout_s, tie_id, backup_count = self.deadline - now, next(_tie_ids), 0
         get_peer, encode_request = self._network.get_peer, self.encode_request
@@ -65,9 +68,10 @@ class FlatFanout(FanoutDriver[str, ReplyT], Generic[ReplyT]):
                 subrequest.failure, subrequest.end_time = "unreachable", now
                 continue
             round_trip_s, backup, backup_id, tie = target.link.round_trip_s, None, 0, None
-            needs_backup = round_trip_s > backup_round_trip_s and route.policy.max_hedges
-            if needs_backup and (backup := route.select_target(now, (target,))):
-                tie = Tie(tie_id, backup.name, False)
+            if round_trip_s > backup_round_trip_s and route.policy.max_hedges:
+                candidate = route.select_target(now, (target,))
+                if candidate is not None and candidate.service_time_s < round_trip_s:
+                    backup, tie = candidate, Tie(tie_id, candidate.name, False)
             target.record_request(now)
             call_id = get_peer(target.name).start_call(
                 method, encode_request(site, tie), timeout_s, partial(handle_result, site, False)

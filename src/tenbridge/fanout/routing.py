@@ -130,7 +130,8 @@ class Target:
 class Route:
     """The interchangeable nodes of a site or of some shards, with their hedge budget and typical latency.
 
-    Requests rotate over the targets. A `preferred_target` is asked first instead, unless it is slow.
+    Requests rotate over the targets. A `preferred_target` needs no message, so it is asked first instead,
+    unless it is so slow that its attempt would be hedged.
     """
 
     def __init__(
@@ -138,6 +139,7 @@ class Route:
     ) -> None:
         self.targets = tuple(targets)
         self.policy = policy
+        self._preferred_target = preferred_target
         self.request_count = 0
         self.last_success_time = 0.0
         self.service_time_s = 0.0
@@ -164,7 +166,9 @@ class Route:
                 delay_s += target.compute_return_penalty(self.policy.receive_timeout_s, slow_delay_s)
             if best_target is None or delay_s + link.round_trip_s < best_latency_s:
                 best_target, best_latency_s = target, delay_s + link.round_trip_s
-            if delay_s < slow_delay_s:
+            if delay_s < slow_delay_s or (
+                target is self._preferred_target and delay_s < self.compute_hedge_delay()
+            ):
                 break
             target.record_avoidance(now)
         return best_target

@@ -153,7 +153,8 @@ class Scatter(FlatFanout[SiteReply]):
             self._searched_sites is not None and site not in self._searched_sites,
             versions.site_versions.get(site, 0) < request.batch.version,
             self._closure_revisions.get(site, 0),
-            round_trip_s > self._urgent_round_trip_s,
+            # A site that needs longer than the round trip queues, and each further audit block adds to that.
+            round_trip_s > self._urgent_round_trip_s and round_trip_s > routes.get_route(site).service_time_s,
         )
         is_shared = tie is None and site not in self.site_batches
         if is_shared and (body := self._bodies.get(variant)):

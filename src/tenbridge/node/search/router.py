@@ -37,7 +37,6 @@ from tenbridge.transport.network import Network
 DEADLINE_FRACTION = 0.9
 # Beyond this share of its timeout, a search gets its documents: a changed hit might leave no time to repeat.
 DEFERRAL_FRACTION = 0.25
-_SMOOTHING = 0.05
 
 Shards = tuple[int, ...]
 
@@ -61,7 +60,6 @@ class ShardRoutes:
         self.network = network
         self.searcher = searcher
         self._cost_meter, self._hit_meter = BatchCostMeter(), BatchCostMeter()
-        self._queue_delay_s = 0.0
         self.local_target = Target(network.identity.name, _LocalLink(), lambda: None)
         self._policy = policy
         self._site = network.get_site(site.name)
@@ -95,15 +93,6 @@ class ShardRoutes:
             return self._hit_meter.compute_relative_cost(sum(batch.limits))
         return self._cost_meter.compute_relative_cost(int(1e6 * self.searcher.costs.estimate_seconds(batch)))
 
-    def record_queue_delay(self, delay_s: float) -> None:
-        """Clipping keeps a stall from raising the delay of the hedges that are meant to hide it."""
-        sample_s = min(delay_s, HEDGE_FACTOR * self._queue_delay_s + MIN_SHARD_HEDGE_DELAY_S)
-        self._queue_delay_s += _SMOOTHING * (sample_s - self._queue_delay_s)
-
-    def estimate_start_delay(self) -> float:
-        """Return the time within which a scan usually gets a thread, at this node or a peer."""
-        return MIN_SLOW_DELAY_S + HEDGE_FACTOR * self._queue_delay_s
-
     def estimate_hedge_time(self, batch: QueryBatch) -> float:
         """Return the time from the start of a search until its last shards are due for a hedge."""
         relative_cost, hedge_time_s = self.compute_relative_cost(batch), 0.0
@@ -130,7 +119,7 @@ class ShardRoutes:
             attempt = LocalAttempt()
             cancel = self.searcher.start_search(replace(request, shards=shards), deadline, attempt)
             if attempt.reply is not None and attempt.reply.failure is None:
-                self.record_own_reply(route, attempt.reply, now, relative_cost)
+                self.record_own_reply(route, now, relative_cost)
                 report(attempt.reply)
                 return None
             started_scan = attempt, cancel
@@ -144,13 +133,10 @@ class ShardRoutes:
         search.start_fanout(now)
         return search.stop_fanout
 
-    def record_own_reply(
-        self, route: Route, reply: ShardReply, start_time: float, relative_cost: float
-    ) -> None:
+    def record_own_reply(self, route: Route, start_time: float, relative_cost: float) -> None:
         """Record the success of a search without a fan-out."""
         route.request_count += 1
         route.record_reply(self.local_target, start_time, read_clock(), relative_cost)
-        self.record_queue_delay(reply.queue_delay_s)
 
 
 class _PooledSearch:
@@ -194,9 +180,7 @@ class _PooledSearch:
         _, _, report, (attempt, _), _ = self._arguments
         self._timer.cancel()
         if reply.failure is None:
-            self._routes.record_own_reply(
-                self._shard_routes[0][1], reply, self._start_time, self._relative_cost
-            )
+            self._routes.record_own_reply(self._shard_routes[0][1], self._start_time, self._relative_cost)
             report(reply)
         else:
             attempt.reply = reply
@@ -301,10 +285,10 @@ class SiteSearch(FanoutDriver[Shards, ShardReply]):
         return cancel
 
     def compute_hedge_delay(self, subrequest: Subrequest[Shards]) -> float:
-        """The own scan is examined as soon as it should have started. `send_attempt` revises that."""
+        """The own scan is examined as soon as it should have reached a queue. `send_attempt` revises that."""
         is_local = subrequest.open_attempts[-1].target is self._routes.local_target
         if is_local and _has_predictable_cost(self._request.batch):
-            return self._routes.estimate_start_delay()
+            return MIN_SLOW_DELAY_S
         return super().compute_hedge_delay(subrequest)
 
     def compute_useful_hedge_time(self, subrequest: Subrequest[Shards]) -> float:
@@ -316,10 +300,10 @@ class SiteSearch(FanoutDriver[Shards, ShardReply]):
         is_local = attempt.target is routes.local_target
         if own_scan is None or not own_scan.is_submitted:
             if is_local and _has_predictable_cost(self._request.batch):
-                return attempt.send_time + routes.estimate_start_delay()
+                return attempt.send_time + MIN_SLOW_DELAY_S
             return super().compute_useful_hedge_time(subrequest)
         scan_s = own_scan.measure_scan_time()
-        delay_s = routes.estimate_start_delay() + attempt.target.link.round_trip_s
+        delay_s = MIN_SLOW_DELAY_S + attempt.target.link.round_trip_s
         if is_local or _has_predictable_cost(self._request.batch):
             delay_s += HEDGE_FACTOR * (scan_s + own_scan.measure_queue_delay(read_clock()))
         is_running = scan_s > MIN_SHARD_HEDGE_DELAY_S and attempt.send_time + delay_s > read_clock()
@@ -329,7 +313,6 @@ class SiteSearch(FanoutDriver[Shards, ShardReply]):
 
     def record_reply(self, attempt: Attempt[Shards], reply: ShardReply, now: float) -> None:
         self._queue_delay_s = max(self._queue_delay_s, reply.queue_delay_s)
-        self._routes.record_queue_delay(reply.queue_delay_s)
         if reply.shards:
             self._replies.append(reply)
             is_deferred = self._request.batch.options.defers_documents and reply.hits.documents is None
