@@ -4,7 +4,7 @@ import io
 import os
 import tempfile
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Container, Iterator, Sequence
 from pathlib import Path
 from typing import BinaryIO
 from urllib.parse import urlencode
@@ -22,7 +22,13 @@ from tenbridge.protocol.chunk_ids import CHUNK_MARKER
 from tenbridge.protocol.data_loss import EntryId
 from tenbridge.protocol.document_limits import check_stored_id
 from tenbridge.protocol.documents import decode_document
-from tenbridge.protocol.restore import AcceptanceResponse, RestoreProgress, RestoreRequest, RestoreResponse
+from tenbridge.protocol.restore import (
+    FINAL_STATUSES,
+    AcceptanceResponse,
+    RestoreProgress,
+    RestoreRequest,
+    RestoreResponse,
+)
 
 
 def _require_new_path(path: Path) -> None:
@@ -71,7 +77,7 @@ def restore_backup(
     are, and `discard_shards` lose their documents and get the backup's. The whole file is verified first.
     An interrupted restore continues when it is repeated with the same file.
     """
-    restored_count = skipped_count = 0
+    restored_count = 0
     with Path(path).open("rb") as file:
         summary = backup.verify_backup(file, check_weights=False)
         file.seek(0)
@@ -85,7 +91,7 @@ def restore_backup(
         progress = yield from session.fetch_json(call, RestoreProgress)
         file.seek(0)
         pacer = BatchPacer()
-        for frame, cost in _split_frames(file, pacer):
+        for frame, cost in _split_frames(file, pacer, _list_final_shards(summary, progress)):
             call = create_write("POST", "/v1/restore", frame, "application/octet-stream")
             start_time = time.monotonic()
             response = yield from session.fetch_json(call, RestoreResponse)
@@ -93,13 +99,12 @@ def restore_backup(
             if response.restored_count:
                 pacer.record_success(cost, time.monotonic() - start_time)
             restored_count += response.restored_count
-            skipped_count += response.skipped_count
     request = replace(request, revisions=progress.revisions)
     call = create_write("POST", "/v1/restore/finish", encode_json(request))
     statuses = (yield from session.fetch_json(call, RestoreProgress)).statuses
     return RestoreResponse(
         restored_count,
-        skipped_count,
+        summary.document_count - restored_count,
         intact_shards=[shard for shard, status in enumerate(statuses) if status == "intact"],
         kept_shards=[shard for shard, status in enumerate(statuses) if status == "kept"],
     )
@@ -130,10 +135,24 @@ def _read_last_entries(file: BinaryIO) -> dict[int, EntryId]:
     }
 
 
-def _split_frames(file: BinaryIO, pacer: BatchPacer) -> Iterator[tuple[bytes, int]]:
+def _list_final_shards(summary: BackupSummary, progress: RestoreProgress) -> list[int]:
+    """Return the backup's shards whose documents the site would skip. The finish checks their status again.
+
+    Under another shard count, the documents of one shard of the backup belong to several of the site.
+    """
+    if summary.shard_count != len(progress.statuses):
+        return []
+    return [shard for shard, status in enumerate(progress.statuses) if status in FINAL_STATUSES]
+
+
+def _split_frames(
+    file: BinaryIO, pacer: BatchPacer, final_shards: Container[int]
+) -> Iterator[tuple[bytes, int]]:
     """Yield each frame to import, and the cost of its documents, which `pacer` limits."""
     for page, frame in backup.read_frames(file):
         match page.content:
+            case ShardEntries(section="documents", shard=shard) if shard in final_shards:
+                continue
             case ShardEntries(section="documents", entries=entries) as content:
                 start = cost = 0
                 for stop, (_, record) in enumerate(entries, 1):
