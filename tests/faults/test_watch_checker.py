@@ -13,15 +13,17 @@ def create_record(kind, time, site="a", request=None, response=None, status=200)
 
 
 def list_messages(
-    event_ids=("new",), final_ids=None, event_time=12, delays=(), is_listed=True, is_late=False
+    event_ids=("new",), final_ids=None, event_time=12, delays=(), is_listed=True, is_late=False, old_topics=()
 ):
     writes = [(1, "old", [0], False), (10, "old", [0], False), (10, "new", [0], False)]
     writes += [(10, "private", [0], True), (10, "other", [1], False)]
+    writes += [(10.5 + index / 4, "old", topics, False) for index, topics in enumerate(old_topics)]
     delay = {"site": "b", "delay_s": 100}
     creation = {"watch_id": "w", "delays": [delay] if is_late else []}
     records = [create_record("creation", 5, "a", {"key": "w", "topic": 0}, creation, 201)]
     for time, name, topics, is_private in writes:
-        request = {"key": f"{name}-{time}", "id": name, "topics": topics, "private": is_private}
+        request = {"key": f"{name}-{time}", "id": name, "topics": topics or [], "private": is_private}
+        request["is_deletion"] = topics is None
         records.append(create_record("write", time, "b", request))
     for time in (30, 40, 60):
         watch = {"watch_id": "w", "delays": [delay] if time in delays else []}
@@ -34,7 +36,13 @@ def list_messages(
 
 
 @pytest.mark.parametrize(
-    "options", [{}, {"event_time": 45, "delays": [30]}, {"event_ids": ["new", "old"], "is_late": True}]
+    "options",
+    [
+        {},
+        {"event_time": 45, "delays": [30]},
+        {"event_ids": ["new", "old"], "is_late": True},
+        {"event_ids": ["new", "old"], "old_topics": [[1], [0]]},
+    ],
 )
 def test_correct_history_is_accepted(options):
     assert list_messages(**options) == []
@@ -44,6 +52,8 @@ def test_correct_history_is_accepted(options):
     ("options", "expected_message"),
     [
         ({"event_ids": []}, "is missing"),
+        ({"old_topics": [None, [0]]}, "is missing"),
+        ({"event_ids": ["new", "old"], "old_topics": [[0], [1]]}, "no document that started to match"),
         ({"event_ids": ["new", "new"]}, "2 times"),
         ({"event_ids": ["new", "old"]}, "no document that started to match"),
         ({"event_ids": ["new", "private"]}, "no document that started to match"),

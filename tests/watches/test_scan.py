@@ -63,7 +63,10 @@ def test_interrupted_scans_find_each_new_match_once(
         if batch % 3 == 0:
             shard.delete_documents([numbers.popitem()[0]])
             shard.run_jobs()
-        scan, found = WatchScan(shard.rows, shard.terms.get_view(), shard.open_reader(), None), []
+        scan, found = (
+            WatchScan(shard.store, shard.rows, shard.terms.get_view(), shard.open_reader(), None),
+            [],
+        )
         while cursor.start_row < shard.rows.row_count:
             result = scan.find_matches(query_pages, cursor, max_count, time_limit_s)
             assert len(result.matches) <= max_count

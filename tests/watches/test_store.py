@@ -10,8 +10,10 @@ from tenbridge.protocol.watches import (
     Lane,
     LaneProgress,
     LaneUpdate,
+    Match,
     StoredWatch,
     WatchDeletionRequest,
+    encode_baseline,
     hash_record,
 )
 from tenbridge.storage import watches
@@ -46,7 +48,9 @@ def add_watch(state, watch_id):
 
 def create_update(matches=(), baselines=None, next_number=9, position=b"", session_id="session", time=0.0):
     progress = LaneProgress(LANE, position, next_number)
-    return UpdateLaneCommand(LaneUpdate(session_id, progress, list(matches), baselines or {}), time)
+    return UpdateLaneCommand(
+        LaneUpdate(session_id, progress, [Match(*each) for each in matches], baselines or {}), time
+    )
 
 
 def list_ids(state):
@@ -57,10 +61,15 @@ def test_only_records_outside_the_baseline_give_one_event(state):
     number, ids = add_watch(state, "a"), [f"case-{index}" for index in range(2_000)]
     # NumPy compares byte strings without their trailing zeros.
     assert any(hash_record(each).endswith(b"\0") for each in ids[::2])
-    apply_command(state, create_update(baselines={number: b"".join(sorted(map(hash_record, ids[::2])))}))
+    apply_command(state, create_update(baselines={number: encode_baseline(50, map(hash_record, ids[::2]))}))
     for suffix in ("", "#chunk=2"):
         apply_command(state, create_update([(number, each + suffix) for each in ids + ids]))
     assert list_ids(state) == ids[1::2]
+
+    for _ in range(2):
+        restarts = [(number, ids[0], True, 50), (number, ids[2], True, 51), (number, ids[1], True, 51)]
+        apply_command(state, create_update(restarts))
+    assert list_ids(state) == [*ids[1::2], ids[2]]
 
 
 def test_replaced_poller_and_lost_entries_end_a_session(state):

@@ -213,14 +213,54 @@ def test_block_delays_events_and_keeps_the_creation_time(cluster, analyst, north
     wait_until(lambda: get_delays(analyst, early) == get_delays(analyst, late) == {})
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the site has not kept the replaced text")
-def test_rewrite_before_a_late_baseline_gives_no_event(cluster, analyst, north, north_admin):
-    north.put_document("rewritten", "belated")
+@pytest.mark.parametrize("is_late", [False, True])
+def test_old_match_gives_an_event_only_if_it_starts_to_match_again(
+    cluster, analyst, north, north_admin, is_late
+):
+    """While the site blocks the watcher, no poll sees the intermediate versions."""
+    name, prefix = ("Ida Belated", "late") if is_late else ("Ida Punctual", "early")
+    text, other_text = f"about {name}", name.replace(" ", " met ")
+    shared = {"text": text, "metadata": {"country": "DE"}, "private": False}
+    histories = {
+        "rewritten": [shared | {"text": f"{text}, again"}, shared],
+        "shortened": [shared],
+        "edited": [shared | {"text": other_text}, shared, shared],
+        "resolved": [shared | {"text": f"{text}, resolved"}, shared],
+        "hidden": [shared | {"private": True}, shared],
+        "filtered": [shared | {"metadata": {"country": "FR"}}, shared],
+        "deleted": [None, shared],
+    }
+    north_admin.change_policy(share_filters={OWN: {"country": "DE"}})
+    north.put_documents({"id": f"{prefix}-{key}", **shared} for key in histories)
+    north.put_document(f"{prefix}-shortened", chunks=["first", "second", text], metadata={"country": "DE"})
+    options = {"names": [name], "exclude_terms": ["resolved"]}
+    watch = None if is_late else create_watch(analyst, **options)
     north_admin.change_policy(block_sites=[OWN])
-    watch = analyst.create_watch(terms=["belated"])
-    north.put_document("rewritten", "belated, again")
+    watch = watch or analyst.create_watch(**options)
+    for key, versions in histories.items():
+        for version in versions:
+            if version is None:
+                north.delete_document(f"{prefix}-{key}")
+            else:
+                north.put_document(f"{prefix}-{key}", **version)
     north_admin.change_policy(unblock_sites=[OWN])
-    expect_events(cluster, analyst, watch, "belated", [], [NORTH])
+    expected = [(NORTH, f"{prefix}-{key}") for key in histories.keys() - {"rewritten", "shortened"}]
+    expect_events(cluster, analyst, watch, text, expected, [NORTH])
+
+    # Another released field makes the site scan every row again.
+    north_admin.change_policy(released_fields=["country"])
+    expect_events(cluster, analyst, watch, text, expected, [NORTH])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the replaced text is erased")
+def test_rewrite_and_erasure_before_a_late_baseline_give_no_event(cluster, analyst, north, north_admin):
+    north.put_document("rewritten", "overdue")
+    north_admin.change_policy(block_sites=[OWN])
+    watch = analyst.create_watch(terms=["overdue"])
+    north.put_document("rewritten", "overdue, again")
+    north_admin.erase_deleted_documents()
+    north_admin.change_policy(unblock_sites=[OWN])
+    expect_events(cluster, analyst, watch, "overdue", [], [NORTH])
 
 
 def test_withheld_field_is_reported_until_it_is_released(cluster, analyst, north, north_admin):

@@ -5,7 +5,7 @@ matches among the rows that follow a position. A *lane* is the watches that shar
 """
 
 import hashlib
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable, Iterable, Mapping
 from typing import Annotated, Generic, TypeVar
 
 from msgspec import Meta, Struct
@@ -29,7 +29,7 @@ MAX_PAGE_COUNT = MAX_WATCHES = 50_000
 MAX_TOTAL_QUERY_BYTES = 96 * 1024 * 1024
 # The documents of one site that may already match a new watch.
 MAX_BASELINE_MATCHES = 50_000
-RECORD_DIGEST_BYTES = 8
+BASELINE_TIME_BYTES = RECORD_DIGEST_BYTES = 8
 # How long a creation waits for the baseline of a site, and for that of a site which is known to fail.
 BASELINE_WAIT_S, FAILING_BASELINE_WAIT_S = 4.0, 0.5
 # A later baseline takes the writes from this long before the end of that wait as new. The clocks within a
@@ -43,6 +43,11 @@ _Number = Annotated[int, Meta(ge=0, le=2**62)]
 def hash_record(document_id: str) -> bytes:
     """All chunks of a record have one digest, so a record gives one event."""
     return hashlib.blake2b(get_record_id(document_id).encode(), digest_size=RECORD_DIGEST_BYTES).digest()
+
+
+def encode_baseline(time_ms: int, digests: Iterable[bytes]) -> bytes:
+    """`digests` are the `hash_record` values of the records that matched at the site's `time_ms`."""
+    return time_ms.to_bytes(BASELINE_TIME_BYTES) + b"".join(sorted(digests))
 
 
 class Lane(Struct, frozen=True, array_like=True, gc=False):
@@ -104,12 +109,24 @@ class LaneReport(Struct, frozen=True):
     released_fields: frozenset[str] | None = None
 
 
+class Match(Struct, frozen=True, array_like=True, gc=False):
+    """A record that is not `is_new` has matched since before its watch's start time, and joins the baseline.
+
+    `start_time_ms` is the site's time of the put by which it last started to match, or 0 if that is unknown.
+    """
+
+    number: int
+    document_id: str
+    is_new: bool = True
+    start_time_ms: int = 0
+
+
 class LaneUpdate(Struct, frozen=True):
-    """`matches` are watch numbers and ids. `baselines` has the sorted `hash_record` values of a new watch."""
+    """`baselines` has the result of `encode_baseline` for each new watch that has matches."""
 
     session_id: str
     progress: LaneProgress
-    matches: list[tuple[int, str]] = []
+    matches: list[Match] = []
     baselines: dict[int, bytes] = {}
 
 
@@ -194,14 +211,6 @@ class PagedReply(Struct, Generic[ResultT], frozen=True, array_like=True):
     missing_digests: list[bytes] = []
 
 
-class Match(Struct, frozen=True, array_like=True, gc=False):
-    """A match that is not `is_new` was saved before its watch's start time, so it joins the baseline."""
-
-    number: int
-    document_id: str
-    is_new: bool = True
-
-
 class SiteScanRequest(Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
     """`position` is empty for the first row, or from an earlier reply. Without pages, nothing is scanned.
 
@@ -218,7 +227,8 @@ class SiteScanRequest(Struct, frozen=True, array_like=True, forbid_unknown_field
 class SiteScan(Struct, frozen=True, array_like=True):
     """Unless it `is_complete`, rows that exist already follow `position`.
 
-    The last `refused_count` watches of a new baseline exceed the caller's quota, and were not scanned.
+    The last `refused_count` watches of a new baseline exceed the caller's quota, and were not scanned. For a
+    baseline, no put that the scan has seen is later than `scan_time_ms`.
     """
 
     time: float
@@ -227,6 +237,7 @@ class SiteScan(Struct, frozen=True, array_like=True):
     position: bytes = b""
     is_complete: bool = True
     refused_count: int = 0
+    scan_time_ms: int = 0
 
 
 class ShardCursor(Struct, frozen=True, array_like=True, gc=False):
@@ -267,6 +278,7 @@ class ShardScanRequest(Struct, frozen=True, array_like=True):
 class ShardMatches(Struct, frozen=True, array_like=True):
     matches: list[Match]
     cursor: ShardCursor
+    scan_time_ms: int = 0
 
 
 class SiteScope(Struct, frozen=True):

@@ -11,7 +11,7 @@ from contextlib import suppress
 from functools import cache, partial
 from itertools import islice
 from pathlib import Path
-from typing import Any, TypeVar, cast
+from typing import Any, Protocol, TypeVar, cast
 from weakref import WeakSet
 
 import msgspec
@@ -59,7 +59,7 @@ _VALUE = b"m"  # name -> small value
 _OUTDATED_PAIR = b"o"  # hash of id, hash of query, hash of an overwritten text -> StoredPair
 _PAIR = b"p"  # hash of id, hash of query -> StoredPair
 _REMOVED_PAIRS = b"q"  # hash of an id whose pairs without a text hash a put has removed -> nothing
-_RECORD = b"r"  # live row -> Document
+_RECORD = b"r"  # live row, or one that `put_history.py` retains -> Document
 _ROW_TERM = b"s"  # first row that a term assigned -> that term
 _TOMBSTONE = b"u"  # digest of an id that a delete has named, known or not -> see `legacy_restore/origins.py`
 _PRIVATE_ROWS = b"v"  # first row of a put -> its private rows
@@ -196,6 +196,10 @@ def start_restored_generation(database: Rdict, min_generation: int) -> int:
     return get_first_term(generation)
 
 
+class RowReader(Protocol):
+    def read_documents(self, rows: Sequence[int]) -> list[Document]: ...
+
+
 class DocumentReader:
     """Reads the rows that were live when it was opened. An erased row raises UnavailableError."""
 
@@ -260,6 +264,7 @@ class DocumentStore:
         self._private_rows: list[int] = []
         self._new_ids: list[bytes] = []
         self._dead_rows: list[int] = []
+        self._retained_rows: set[int] = set()
 
     def commit(self, index: int, term: int) -> None:
         if self._dead_rows:
@@ -276,6 +281,7 @@ class DocumentStore:
             self._table.remove_rows(self._dead_rows)
             self.rows, self.shared_rows = self._table.create_snapshots()
             self._new_ids, self._private_rows, self._dead_rows = [], [], []
+            self._retained_rows.clear()
 
     def record_loss(self, term: int) -> None:
         self.loss_generation = max(get_generation(term), 1)
@@ -325,6 +331,14 @@ class DocumentStore:
         if features:
             self._put_features(range(first_row, first_row + len(ids)), set(live_rows.values()), features)
         return first_row
+
+    def retain_record(self, row: int) -> None:
+        """Keep the record of `row`, which this entry removes, for `read_stored_records`."""
+        self._retained_rows.add(row)
+
+    def delete_retained_records(self, dead_rows: Sequence[int]) -> None:
+        for row in dead_rows:
+            self._batch.delete(_RECORD + _pack_number(row))
 
     def write_features(self, rows: Sequence[int], features: Mapping[str, bytes]) -> None:
         """`features` maps a backbone id to the concatenated features of `rows`. Dead rows are skipped."""
@@ -485,10 +499,14 @@ class DocumentStore:
             yield int.from_bytes(key), msgspec.msgpack.decode(rows)
 
     def erase_ids(self, dead_rows: Sequence[int]) -> None:
-        """Empty the stored ids of ascending `dead_rows`. No command reads them, so replicas may differ."""
+        """Remove the stored ids and retained records of ascending `dead_rows`.
+
+        No command reads them, so replicas may differ.
+        """
         stop_row = 0
         with translate_errors(self._directory):
             for dead_row in dead_rows:
+                self._database.delete(_RECORD + _pack_number(dead_row))
                 if dead_row >= stop_row:
                     key, value = read_floor_entry(self._database, _IDS + _pack_number(dead_row))
                     first_row, ids = int.from_bytes(key[1:]), msgspec.msgpack.decode(value)
@@ -508,6 +526,11 @@ class DocumentStore:
 
     def read_live_records(self, rows: Sequence[int]) -> list[bytes | None]:
         """Return each row's record, or None unless it is live now. Thread-safe."""
+        records, is_live = self.read_stored_records(rows), self.rows.is_live
+        return [record if is_live(row) else None for row, record in zip(rows, records, strict=True)]
+
+    def read_stored_records(self, rows: Sequence[int]) -> list[bytes | None]:
+        """Return each row's record, or None unless it is live or retained. Thread-safe."""
         with translate_errors(self._directory):
             return _get_values(self._database, [_RECORD + _pack_number(row) for row in rows])
 
@@ -653,7 +676,8 @@ class DocumentStore:
             self.write_value("feature_prefixes", self._feature_prefixes)
 
     def _remove_row(self, row: int) -> None:
-        self._batch.delete(_RECORD + _pack_number(row))
+        if row not in self._retained_rows:
+            self._batch.delete(_RECORD + _pack_number(row))
         for prefix in self._feature_prefixes:
             self._batch.delete(prefix + _pack_number(row))
         self._dead_rows.append(row)

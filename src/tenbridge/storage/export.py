@@ -73,12 +73,16 @@ class DatabaseExport:
     def _scan_records(
         self, iterator: RdictIter, prefix: bytes, start_row: int
     ) -> Iterator[tuple[bytes, bytes]]:
-        """Seek over long runs of deleted records: a step would visit each of them while holding the GIL."""
+        """Seek over long runs of deleted records: a step would visit each of them while holding the GIL.
+
+        The retained records of dead rows are left out.
+        """
         for start in range(start_row, self._rows.row_count, ROWS_PER_SEEK):
             for index, row in enumerate(self._rows.find_live_rows(start, start + ROWS_PER_SEEK).tolist()):
+                key = prefix + row.to_bytes(8)
                 if index:
                     iterator.next()
-                else:
-                    iterator.seek(prefix + row.to_bytes(8))
+                if not index or iterator.key() != key:
+                    iterator.seek(key)
                 iterator.status()
                 yield iterator.key(), iterator.value()

@@ -79,12 +79,12 @@ from tenbridge.storage.hidden_records import HiddenRecords
 from tenbridge.storage.legacy_restore.marks import mark_deleted_documents
 from tenbridge.storage.legacy_restore.replay import MergeCommand, replay_backup_policy, replay_merge_command
 from tenbridge.storage.private_flags import resolve_private_flags
+from tenbridge.storage.put_history import record_put
 from tenbridge.storage.records import admit_command, list_whole_records, prepare_deletion, prepare_put
 from tenbridge.storage.row_table import RowTable
 from tenbridge.storage.shard_recovery import ShardRecovery
 from tenbridge.storage.term_history import TermHistory
 from tenbridge.storage.watches import WatchStore
-from tenbridge.storage.write_times import record_write_time
 
 logger = logging.getLogger(__name__)
 
@@ -377,7 +377,7 @@ class ShardState:
             if command.private_indexes:
                 self.hidden_records.add_ids(command.ids[index] for index in command.private_indexes)
             if isinstance(command, PutRecordsCommand):
-                record_write_time(self.store, self.store.rows.row_count, command.time_ms)
+                record_put(self.store, command.ids, surplus_ids, command.time_ms)
                 prepare_put(self.store, self.control.key_epoch, command, bool(surplus_ids))
             if surplus_ids:
                 self._delete_documents(surplus_ids)

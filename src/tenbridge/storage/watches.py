@@ -1,7 +1,7 @@
 """The site's watches and their events, as part of shard 0's state.
 
-A match gives an event unless its record is in the watch's baseline, or has given one. So recording a match
-is idempotent, and a scan may be repeated from any earlier position.
+A match gives an event unless its record has given one, or is in the watch's baseline and has matched ever
+since. So recording a match is idempotent, and a scan may be repeated from any earlier position.
 """
 
 import hashlib
@@ -22,6 +22,7 @@ from tenbridge.limits import MAX_ENTRY_ITEMS
 from tenbridge.protocol.generations import get_generation
 from tenbridge.protocol.watch_api import OwnedEvent
 from tenbridge.protocol.watches import (
+    BASELINE_TIME_BYTES,
     MAX_TOTAL_QUERY_BYTES,
     MAX_WATCHES,
     QUERY_BYTES_PER_NUMBER,
@@ -29,6 +30,7 @@ from tenbridge.protocol.watches import (
     Lane,
     LaneProgress,
     LaneUpdate,
+    Match,
     StoredWatch,
     WatchDeletionRequest,
     hash_record,
@@ -116,10 +118,13 @@ def _get_baseline_key(number: int, site: str) -> bytes:
     return _KNOWN_RECORDS + number.to_bytes(8) + site.encode() + b"\0"
 
 
-def _contains_digest(baseline: bytes | None, digest: bytes) -> bool:
-    digests = np.frombuffer(baseline or b"", f"S{len(digest)}")
-    index = int(digests.searchsorted(digest)) * len(digest)
-    return baseline is not None and baseline[index : index + len(digest)] == digest
+def _has_matched_since(baseline: bytes | None, digest: bytes, start_time_ms: int) -> bool:
+    """`baseline` is a result of `encode_baseline`."""
+    if baseline is None or start_time_ms > int.from_bytes(baseline[:BASELINE_TIME_BYTES]):
+        return False
+    digests = np.frombuffer(baseline, f"S{len(digest)}", offset=BASELINE_TIME_BYTES)
+    index = BASELINE_TIME_BYTES + int(digests.searchsorted(digest)) * len(digest)
+    return baseline[index : index + len(digest)] == digest
 
 
 class WatchStore:
@@ -249,19 +254,22 @@ class WatchStore:
             self.progress[lane] = update.progress
             self._store.write_entry(_PROGRESS + _encode(lane), _encode(update.progress))
 
-    def _add_events(self, site: str, matches: list[tuple[int, str]], time: float) -> None:
-        candidates: dict[bytes, tuple[StoredWatch, str, bytes]] = {}
-        for number, document_id in matches:
-            if watch := self.watches.get(number):
-                digest = hash_record(document_id)
-                candidates.setdefault(_get_baseline_key(number, site) + digest, (watch, document_id, digest))
+    def _add_events(self, site: str, matches: list[Match], time: float) -> None:
+        candidates: dict[bytes, tuple[StoredWatch, Match, bytes]] = {}
+        for match in matches:
+            if watch := self.watches.get(match.number):
+                digest = hash_record(match.document_id)
+                key = _get_baseline_key(match.number, site) + digest
+                if key not in candidates or match.start_time_ms > candidates[key][1].start_time_ms:
+                    candidates[key] = watch, match, digest
         keys = [*candidates, *{_get_baseline_key(watch.number, site) for watch, _, _ in candidates.values()}]
         stored = dict(zip(keys, self._store.read_entries(keys), strict=True))
-        for key, (watch, document_id, digest) in candidates.items():
-            if stored[key] is not None or _contains_digest(stored[key.removesuffix(digest)], digest):
+        for key, (watch, match, digest) in candidates.items():
+            baseline = stored[key.removesuffix(digest)]
+            if stored[key] is not None or _has_matched_since(baseline, digest, match.start_time_ms):
                 continue
             event_id = hashlib.blake2b(_encode((watch.watch_id, site, digest)), digest_size=16).hexdigest()
-            event = OwnedEvent(event_id, watch.watch_id, site, document_id, time, watch.owner)
+            event = OwnedEvent(event_id, watch.watch_id, site, match.document_id, time, watch.owner)
             self.header.last_sequence += 1
             sequence = self.header.last_sequence.to_bytes(8)
             self._store.write_entry(key, b"")

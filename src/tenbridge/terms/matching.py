@@ -11,7 +11,7 @@ import msgspec
 
 from tenbridge.protocol.documents import Document
 from tenbridge.protocol.search import Selection, is_single_key
-from tenbridge.storage.document_store import DocumentReader
+from tenbridge.storage.document_store import RowReader
 from tenbridge.storage.rows import RowSnapshot
 from tenbridge.terms.conditions import (
     encode_holder_ranges,
@@ -59,7 +59,7 @@ class RowMatcher:
         selection: Selection,
         snapshots: Snapshots,
         views: Mapping[int, TermView],
-        readers: Mapping[int, DocumentReader],
+        readers: Mapping[int, RowReader],
         released_fields: frozenset[str] | None,
     ) -> None:
         self.selection = selection

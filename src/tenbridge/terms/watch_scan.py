@@ -1,9 +1,9 @@
 """Finds the rows of a range that match watches. `RowMatcher` decides each match, as it does for a search."""
 
 import math
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, replace
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 import msgspec
 import numpy as np
@@ -11,17 +11,25 @@ import numpy as np
 from tenbridge.clock import read_clock
 from tenbridge.errors import LimitExceededError
 from tenbridge.index.bitmaps import count_set_bits
+from tenbridge.protocol.chunk_ids import get_chunk_index
+from tenbridge.protocol.documents import Document, decode_document
 from tenbridge.protocol.watches import Match, ShardCursor, ShardMatches, Visibility, WatchQuery
-from tenbridge.storage.document_store import DocumentReader
+from tenbridge.storage.document_store import DocumentReader, DocumentStore, RowReader
+from tenbridge.storage.put_history import find_first_row, find_record_put
+from tenbridge.storage.row_table import RowTable
 from tenbridge.storage.rows import RowSnapshot
 from tenbridge.terms.matching import MIN_REJECTIONS_BEFORE_NARROWING, RowMatcher
 from tenbridge.terms.release import restrict_selection
 from tenbridge.terms.row_sets import Steps
+from tenbridge.terms.segment import PendingRows
 from tenbridge.terms.shard_terms import TermView
 from tenbridge.terms.sharing import select_shared_rows
 from tenbridge.terms.watch_pages import QueryPage
 
 T = TypeVar("T")
+
+# Each costs about 0.1 ms. Beyond them, the record's history counts as unknown.
+MAX_REPLACED_VERSIONS = 64
 
 _SHARD = 0
 
@@ -30,33 +38,38 @@ _SHARD = 0
 class WatchScan:
     """One shard at one moment. `rows` omit the private ones for a foreign member. Any thread may scan.
 
-    `find_new_row` is set for a baseline. It returns the first row that is new to the watch with a number.
+    `start_times_ms` is set for a baseline, as in `SiteScanRequest`.
     """
 
+    store: DocumentStore
     rows: RowSnapshot
     view: TermView
     reader: DocumentReader
     visibility: Visibility | None
-    numbers: Mapping[int, object] | None = None
-    find_new_row: Callable[[int], float] = lambda number: -math.inf
+    start_times_ms: Mapping[int, int] | None = None
 
     def find_matches(
         self, pages: Sequence[QueryPage], cursor: ShardCursor, max_count: int, time_limit_s: float
     ) -> ShardMatches:
-        """Continue `cursor`, or start on the rows that follow it. Each call makes progress."""
+        """Continue `cursor`, or start on the rows that follow it. Each call makes progress.
+
+        A baseline ends only with the last row, which may have replaced one that was still to be scanned.
+        """
         deadline = read_clock() + time_limit_s
-        if cursor.is_complete:
-            cursor = ShardCursor(
-                cursor.generation, cursor.start_row, max(cursor.start_row, self.rows.row_count)
-            )
         matches: list[Match] = []
-        for number, next_row, match in self._scan_range(pages, cursor):
-            matches += [match] if match else []
-            if len(matches) >= max_count or read_clock() >= deadline:
-                return ShardMatches(
-                    matches, msgspec.structs.replace(cursor, number=number, next_row=next_row)
-                )
-        return ShardMatches(matches, ShardCursor(cursor.generation, cursor.stop_row, cursor.stop_row))
+        while cursor.start_row < self.rows.row_count:
+            if cursor.is_complete:
+                cursor = ShardCursor(cursor.generation, cursor.start_row, self.rows.row_count)
+            for number, next_row, match in self._scan_range(pages, cursor):
+                matches += [match] if match else []
+                if len(matches) >= max_count or read_clock() >= deadline:
+                    return ShardMatches(
+                        matches, msgspec.structs.replace(cursor, number=number, next_row=next_row)
+                    )
+            cursor = ShardCursor(cursor.generation, cursor.stop_row, cursor.stop_row)
+            if self.start_times_ms is None:
+                break
+        return ShardMatches(matches, cursor)
 
     def _scan_range(
         self, pages: Sequence[QueryPage], cursor: ShardCursor
@@ -83,32 +96,85 @@ class WatchScan:
     def _scan_query(
         self, query: WatchQuery, view: TermView, rows: RowSnapshot
     ) -> Iterator[tuple[int, int, Match | None]]:
-        if self.numbers is not None and query.number not in self.numbers:
+        if self.start_times_ms is not None and query.number not in self.start_times_ms:
             return
-        selection, fields = query.selection, None
-        if self.visibility is not None:
-            fields = self.visibility.released_fields
-            selection = restrict_selection(selection, fields)
-        matcher = RowMatcher(selection, {_SHARD: rows}, {_SHARD: view}, {_SHARD: self.reader}, fields)
-        candidates = _run_steps(matcher.select_candidates())
-        if query.identifiers:
-            candidates = _run_steps(matcher.select_holders(candidates, query.identifiers))
-        if candidates and candidates[_SHARD].live_count >= MIN_REJECTIONS_BEFORE_NARROWING:
-            candidates = _run_steps(matcher.narrow_phrases(candidates))
-        if candidates:
-            first_new_row, needs_verification = self.find_new_row(query.number), selection.needs_verification
-            for row in map(int, candidates[_SHARD].find_live_rows(view.parts[0].start)):
-                is_match = not needs_verification or self._verify_row(matcher, row)
-                match = Match(query.number, rows.get_id(row).decode(), row >= first_new_row)
-                yield query.number, row + 1, match if is_match else None
+        first_new_row: float | None = None
+        for row, is_match in _match_rows(query, self.visibility, view, rows, self.reader):
+            match = None
+            if is_match:
+                if first_new_row is None:
+                    first_new_row = self._find_new_row(query.number)
+                match = self._create_match(query, row, first_new_row)
+            yield query.number, row + 1, match
         yield query.number + 1, 0, None
 
-    def _verify_row(self, matcher: RowMatcher, row: int) -> bool:
-        """A candidate that cannot be decided counts as a match, because an error would stop its lane."""
-        try:
-            return matcher.verify_terms((_SHARD, row), self.reader.read_documents([row])[0])
-        except LimitExceededError:
-            return True
+    def _find_new_row(self, number: int) -> float:
+        """Return the first row that is new to the watch `number`."""
+        row = 0 if self.start_times_ms is None else find_first_row(self.store, self.start_times_ms[number])
+        return math.inf if row is None else row
+
+    def _create_match(self, query: WatchQuery, row: int, first_new_row: float) -> Match:
+        """Follow the record's replaced versions for as long as they match too."""
+        document_id = self.rows.get_id(row).decode()
+        first_row = row - get_chunk_index(document_id)
+        for _ in range(MAX_REPLACED_VERSIONS):
+            if first_row < first_new_row or (put := find_record_put(self.store, first_row)) is None:
+                break
+            records = self.store.read_stored_records(put.replaced_rows)
+            if not all(records):
+                break
+            if not _match_version(query, self.visibility, list(filter(None, records))):
+                return Match(query.number, document_id, True, put.time_ms)
+            first_row = put.replaced_rows[0]
+        return Match(query.number, document_id, first_row >= first_new_row)
+
+
+class _VersionReader(NamedTuple):
+    documents: list[Document]
+
+    def read_documents(self, rows: Sequence[int]) -> list[Document]:
+        return [self.documents[row] for row in rows]
+
+
+def _match_version(query: WatchQuery, visibility: Visibility | None, records: list[bytes]) -> bool:
+    """Return whether one of a replaced version's chunks matches. They get a term index of their own."""
+    documents = list(map(decode_document, records))
+    if not documents or (visibility is not None and documents[0].private):
+        return False
+    table = RowTable()
+    table.append_rows([each.id.encode() for each in documents])
+    view = TermView((PendingRows(0, len(records), 0, lambda: (range(len(records)), records)),))
+    rows = select_shared_rows(table.create_snapshot(), view, visibility.share_filter if visibility else ())
+    return any(
+        is_match for _, is_match in _match_rows(query, visibility, view, rows, _VersionReader(documents))
+    )
+
+
+def _match_rows(
+    query: WatchQuery, visibility: Visibility | None, view: TermView, rows: RowSnapshot, reader: RowReader
+) -> Iterator[tuple[int, bool]]:
+    """Yield each candidate among `rows`, and whether it matches."""
+    selection, fields = query.selection, None
+    if visibility is not None:
+        fields = visibility.released_fields
+        selection = restrict_selection(selection, fields)
+    matcher = RowMatcher(selection, {_SHARD: rows}, {_SHARD: view}, {_SHARD: reader}, fields)
+    candidates = _run_steps(matcher.select_candidates())
+    if query.identifiers:
+        candidates = _run_steps(matcher.select_holders(candidates, query.identifiers))
+    if candidates and candidates[_SHARD].live_count >= MIN_REJECTIONS_BEFORE_NARROWING:
+        candidates = _run_steps(matcher.narrow_phrases(candidates))
+    needs_verification = selection.needs_verification
+    for row in map(int, candidates[_SHARD].find_live_rows(view.parts[0].start)) if candidates else ():
+        yield row, not needs_verification or _verify_row(matcher, reader, row)
+
+
+def _verify_row(matcher: RowMatcher, reader: RowReader, row: int) -> bool:
+    """A candidate that cannot be decided counts as a match, because an error would stop its lane."""
+    try:
+        return matcher.verify_terms((_SHARD, row), reader.read_documents([row])[0])
+    except LimitExceededError:
+        return True
 
 
 def _slice_rows(rows: RowSnapshot, start_row: int, stop_row: int) -> RowSnapshot:

@@ -40,12 +40,14 @@ from tenbridge.protocol.watches import (
     LaneProgress,
     LaneReport,
     LaneUpdate,
+    Match,
     PagedReply,
     QueryPages,
     SiteScan,
     SiteScanRequest,
     StoredWatch,
     call_with_pages,
+    encode_baseline,
     hash_record,
 )
 from tenbridge.transport.network import Network
@@ -91,16 +93,17 @@ class PollerContext:
 
 @dataclass
 class _Baseline:
-    """A scan in progress. `lane_position` is the lane's at its start."""
+    """A scan in progress. `lane_position` is the lane's at its start, and `time_ms` the site's time."""
 
     watches: dict[int, CompiledWatch]
     page: _Pages
     lane_position: bytes | None
     position: bytes = b""
+    time_ms: int = 0
     is_complete: bool = False
     digests: defaultdict[int, set[bytes]] = field(default_factory=lambda: defaultdict(set))
     broad_numbers: set[int] = field(default_factory=set)
-    new_matches: list[tuple[int, str]] = field(default_factory=list)
+    new_matches: list[Match] = field(default_factory=list)
 
 
 def compute_poll_interval(member_count: int) -> float:
@@ -195,7 +198,7 @@ class LanePoller:
                 self._pages[index] = _create_page(watches.values())
             contents |= self._pages[index]
         scan = await self._scan_site(contents, self._progress.position)
-        await self._commit_matches([(match.number, match.document_id) for match in scan.matches])
+        await self._commit_matches(scan.matches)
         self._progress = replace(self._progress, position=scan.position)
         if self._scan_start_time is not None:
             self._scan_start_time = min(self._scan_start_time, start_time)
@@ -246,7 +249,7 @@ class LanePoller:
             if sum(map(len, baselines.values())) >= MAX_ENTRY_BYTES // 2:
                 await self._commit_update(self._progress, baselines=baselines)
                 baselines = {}
-            baselines[number] = b"".join(sorted(digests))
+            baselines[number] = encode_baseline(baseline.time_ms, digests)
         progress = replace(
             self._progress,
             position=position,
@@ -286,14 +289,14 @@ class LanePoller:
         self.report = replace(self.report, released_fields=scan.released_fields)
         return scan
 
-    async def _commit_matches(self, matches: list[tuple[int, str]]) -> None:
+    async def _commit_matches(self, matches: list[Match]) -> None:
         for start in range(0, len(matches), MAX_ENTRY_ITEMS):
             await self._commit_update(self._progress, matches=matches[start : start + MAX_ENTRY_ITEMS])
 
     async def _commit_update(
         self,
         progress: LaneProgress,
-        matches: list[tuple[int, str]] | None = None,
+        matches: list[Match] | None = None,
         baselines: dict[int, bytes] | None = None,
     ) -> None:
         network = self._context.network
@@ -307,7 +310,7 @@ def _extend_baseline(baseline: _Baseline, scan: SiteScan, numbers: list[int]) ->
         baseline.watches = {key: each for key, each in baseline.watches.items() if key < refused_numbers[0]}
     for match in scan.matches:
         if match.is_new:
-            baseline.new_matches.append((match.number, match.document_id))
+            baseline.new_matches.append(match)
         else:
             baseline.digests[match.number].add(hash_record(match.document_id))
     for number in [
@@ -315,4 +318,5 @@ def _extend_baseline(baseline: _Baseline, scan: SiteScan, numbers: list[int]) ->
     ]:
         baseline.broad_numbers.add(number)
         del baseline.digests[number]
+    baseline.time_ms = baseline.time_ms or scan.scan_time_ms
     baseline.position, baseline.is_complete = scan.position, scan.is_complete

@@ -1,13 +1,14 @@
 """Matches members' watches against this site's documents, under its policy, quotas and audit."""
 
 import asyncio
-import math
 import time
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from itertools import islice
+
+from msgspec.structs import replace
 
 from tenbridge.audit.log import AuditLog
 from tenbridge.clock import read_clock
@@ -34,7 +35,7 @@ from tenbridge.protocol.watches import (
     Visibility,
     call_with_pages,
 )
-from tenbridge.storage.write_times import find_first_row
+from tenbridge.storage.put_history import find_last_time
 from tenbridge.terms.watch_scan import WatchScan
 from tenbridge.transport.network import Network
 
@@ -88,9 +89,9 @@ class WatchScanService:
             await self._record_matches(caller, pages.values(), new_numbers, matches)
         cursors = [result.cursor for result in results]
         is_complete = all(cursor.is_complete for cursor in cursors)
-        position = codec.encode_position(cursors)
+        position, time_ms = codec.encode_position(cursors), max(result.scan_time_ms for result in results)
         return PagedReply(
-            SiteScan(time.time(), released_fields, matches, position, is_complete, refused_count)
+            SiteScan(time.time(), released_fields, matches, position, is_complete, refused_count, time_ms)
         )
 
     async def _read_permitted_scope(self, caller: Identity, request: SiteScanRequest) -> SiteScope:
@@ -189,10 +190,13 @@ class WatchScanService:
             raise UnavailableError(f"this replica of shard={request.shard} is catching up")
         if cursor.is_complete and cursor.stop_row == scan.rows.row_count:
             return PagedReply(ShardMatches([], cursor))
-        query_pages = [each.page for each in pages.values()]
-        find_matches = partial(
-            scan.find_matches, query_pages, cursor, request.max_match_count, SCAN_TIME_LIMIT_S
-        )
+        query_pages, time_ms = [each.page for each in pages.values()], time.time_ns() // 1_000_000
+
+        def find_matches() -> ShardMatches:
+            last_time_ms = 0 if scan.start_times_ms is None else find_last_time(scan.store, time_ms)
+            result = scan.find_matches(query_pages, cursor, request.max_match_count, SCAN_TIME_LIMIT_S)
+            return replace(result, scan_time_ms=last_time_ms)
+
         return PagedReply(await asyncio.get_running_loop().run_in_executor(self._executor, find_matches))
 
     async def _read_scope(self, caller: Identity, request: Empty) -> SiteScope:
@@ -208,13 +212,5 @@ class WatchScanService:
 
 def _create_scan(replica: ShardReplica, request: ShardScanRequest) -> WatchScan:
     rows = replica.rows if request.visibility is None else replica.shared_rows
-    arguments = (rows, replica.terms.get_view(), replica.open_reader(), request.visibility)
-    if (start_times_ms := request.start_times_ms) is None:
-        return WatchScan(*arguments)
-    store = replica.state.store
-
-    def find_new_row(number: int) -> float:
-        row = find_first_row(store, start_times_ms[number])
-        return math.inf if row is None else row
-
-    return WatchScan(*arguments, start_times_ms, find_new_row)
+    view, reader = replica.terms.get_view(), replica.open_reader()
+    return WatchScan(replica.state.store, rows, view, reader, request.visibility, request.start_times_ms)

@@ -1,0 +1,100 @@
+"""When a shard's records were put, and which versions they replaced.
+
+From these, a watch tells a record that starts to match from one that is only rewritten. A replaced version
+keeps its stored rows until an erasure, or until `RETAINED_ROW_COUNT` further rows are assigned. Backups omit
+it, and no command reads it, so replicas may differ.
+"""
+
+from collections import defaultdict
+from itertools import islice
+from typing import NamedTuple
+
+import msgspec
+
+from tenbridge.protocol.chunk_ids import get_record_id
+from tenbridge.storage.document_store import DocumentStore
+
+RETAINED_ROW_COUNT = 1 << 17
+# One put in this many rows removes the expired entries, and at most twice as many.
+EXPIRY_INTERVAL_ROWS = 256
+
+_WRITE_TIME = b"T"  # time of a put in milliseconds, its first row -> nothing
+_PUT = b"Y"  # last row of a put -> _Put
+_EXPIRED_ROW = "expired_put_row"
+
+
+class _Put(msgspec.Struct, array_like=True, gc=False):
+    """`replaced_rows` maps the first row of a record to all rows of its previous version."""
+
+    first_row: int
+    time_ms: int
+    replaced_rows: dict[int, list[int]]
+
+
+class RecordPut(NamedTuple):
+    """`replaced_rows` start with the first chunk. They are empty if the id was not live."""
+
+    time_ms: int
+    replaced_rows: list[int]
+
+
+_encode = msgspec.msgpack.Encoder().encode
+_decode_put = msgspec.msgpack.Decoder(_Put).decode
+
+
+def record_put(store: DocumentStore, ids: list[bytes], surplus_ids: list[bytes], time_ms: int) -> None:
+    """Call it before the put of `ids`, and before the deletion of the chunks `surplus_ids`."""
+    first_row, stop_row = store.rows.row_count, store.rows.row_count + len(ids)
+    replaced_rows: defaultdict[int, list[int]] = defaultdict(list)
+    old_rows = store.find_live_rows(old_ids := ids + surplus_ids)
+    if old_rows.count(None) < len(old_rows):
+        new_rows = {each.decode(): row for row, each in enumerate(ids, first_row)}
+        for document_id, old_row in zip(old_ids, old_rows, strict=True):
+            new_row = new_rows.get(get_record_id(document_id.decode()))
+            if old_row is not None and new_row is not None:
+                replaced_rows[new_row].append(old_row)
+                store.retain_record(old_row)
+    store.write_entry(_WRITE_TIME + time_ms.to_bytes(8) + first_row.to_bytes(8), b"")
+    if ids:
+        store.write_entry(_PUT + (stop_row - 1).to_bytes(8), _encode(_Put(first_row, time_ms, replaced_rows)))
+    if (
+        first_row > RETAINED_ROW_COUNT
+        and first_row // EXPIRY_INTERVAL_ROWS < stop_row // EXPIRY_INTERVAL_ROWS
+    ):
+        _expire_puts(store, first_row - RETAINED_ROW_COUNT)
+
+
+def _expire_puts(store: DocumentStore, stop_row: int) -> None:
+    entries = store.scan_items(_PUT, store.read_value(_EXPIRED_ROW, int, 0).to_bytes(8))
+    expired_row = None
+    for key, value in islice(entries, 2 * EXPIRY_INTERVAL_ROWS):
+        if int.from_bytes(key) >= stop_row:
+            break
+        store.write_entry(_PUT + key, None)
+        for rows in _decode_put(value).replaced_rows.values():
+            store.delete_retained_records(rows)
+        expired_row = int.from_bytes(key) + 1
+    if expired_row is not None:
+        store.write_value(_EXPIRED_ROW, expired_row)
+
+
+def find_record_put(store: DocumentStore, first_row: int) -> RecordPut | None:
+    """Return None if the record at `first_row` was restored, or put too long ago. Thread-safe."""
+    if first_row >= store.read_value(_EXPIRED_ROW, int, 0):
+        for _, value in islice(store.scan_items(_PUT, first_row.to_bytes(8)), 1):
+            if (put := _decode_put(value)).first_row <= first_row:
+                return RecordPut(put.time_ms, put.replaced_rows.get(first_row, []))
+    return None
+
+
+def find_first_row(store: DocumentStore, min_time_ms: int) -> int | None:
+    """Return the first row of the earliest put from `min_time_ms` on. Thread-safe."""
+    for key, _ in store.scan_items(_WRITE_TIME, min_time_ms.to_bytes(8)):
+        return int.from_bytes(key[8:])
+    return None
+
+
+def find_last_time(store: DocumentStore, min_time_ms: int) -> int:
+    """Return `min_time_ms`, or the time of the last put if a leader's clock has made that later."""
+    keys = (key for key, _ in store.scan_items(_WRITE_TIME, min_time_ms.to_bytes(8)))
+    return max((int.from_bytes(key[:8]) for key in keys), default=min_time_ms)
