@@ -1,6 +1,8 @@
 import asyncio
 import inspect
 import json
+import math
+import socket
 import ssl
 import threading
 from collections import deque
@@ -21,7 +23,12 @@ class ScriptedHandler(BaseHTTPRequestHandler):
     """
 
     def handle_request(self):
-        body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        if (size := int(self.headers.get("Content-Length", 0))) > self.server.max_body_bytes:
+            # The connection closes with the body unread, so the client's upload is reset.
+            self.connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            self.send_error(413)
+            return
+        body = self.rfile.read(size)
         self.server.requests.append(SimpleNamespace(path=self.path, headers=self.headers, body=body))
         reply = self.server.replies.popleft()
         if (reply := reply() if callable(reply) else reply) is None:
@@ -80,7 +87,7 @@ def start_server(credentials):
     def start_scripted_server(*replies):
         server = stack.enter_context(ThreadingHTTPServer(("127.0.0.1", 0), ScriptedHandler))
         server.socket = context.wrap_socket(server.socket, server_side=True)
-        server.requests, server.replies = [], deque(replies)
+        server.requests, server.replies, server.max_body_bytes = [], deque(replies), math.inf
         server.url = f"https://127.0.0.1:{server.server_port}"
         threading.Thread(target=server.serve_forever, args=(0.01,)).start()
         stack.callback(server.shutdown)

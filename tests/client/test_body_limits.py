@@ -39,6 +39,20 @@ def test_lines_are_saved_once_and_in_order(start_server, create_client):
     assert len(server.requests) - len(bodies) == refusal_count
 
 
+def test_batch_is_split_if_the_proxy_closes_during_the_upload(start_server, create_client):
+    def create_reply():
+        return 200, {"acknowledged": server.requests[-1].body.count(b'"id"'), "errors": []}
+
+    server = start_server(*[create_reply] * 200)
+    server.max_body_bytes = 200_000
+    documents = [{"id": str(index), "text": "x" * 30_000} for index in range(100)]
+    client = create_client(server, read_retry_timeout_s=0, write_retry_timeout_s=0)
+
+    assert client.put_documents(documents).acknowledged == 100
+    saved_ids = [json.loads(line)["id"] for each in server.requests for line in each.body.split()]
+    assert saved_ids == [each["id"] for each in documents]
+
+
 def test_deletions_and_lookups_are_split(start_server, create_client):
     ids = [f"note-{index}" for index in range(500)]
     server, bodies = start_proxy(start_server, lambda body: {"acknowledged": len(json.loads(body)["ids"])})

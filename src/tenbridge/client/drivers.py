@@ -7,7 +7,7 @@ import threading
 import time
 from collections.abc import Callable, Coroutine, Sequence
 from concurrent import futures
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
 from functools import partial, wraps
 from typing import Any, Concatenate, NamedTuple, ParamSpec, Self, TypeVar
 
@@ -30,6 +30,8 @@ P = ParamSpec("P")
 T = TypeVar("T")
 
 MAX_CONCURRENT_CALLS = 100
+# A smaller body takes one write, which no early response can interrupt.
+_TLS_RECORD_BYTES = 16 * 1024
 
 
 class _LoopResources(NamedTuple):
@@ -171,10 +173,26 @@ class AsyncDriver(BaseClient):
             elif isinstance(step, Hedge):
                 result = await self._run_hedge(step)
             else:
-                try:
-                    result = await self._get_resources().http.send(step)
-                except httpx.RequestError as error:
-                    result = _translate_error(step, error)
+                result = await self._send_request(step)
+
+    async def _send_request(self, request: httpx.Request) -> httpx.Response | TenbridgeError:
+        """A proxy may answer 413 and close during the upload. asyncio then drops the unread response.
+
+        So such an upload is repeated on a blocking socket, which keeps it. Both have one idempotency key.
+        """
+        try:
+            return await self._get_resources().http.send(request)
+        except (httpx.ReadError, httpx.WriteError, httpx.RemoteProtocolError) as error:
+            if len(request.content) > _TLS_RECORD_BYTES:
+                with suppress(httpx.RequestError):
+                    return await asyncio.to_thread(self._send_blocking_request, request)
+            return _translate_error(request, error)
+        except httpx.RequestError as error:
+            return _translate_error(request, error)
+
+    def _send_blocking_request(self, request: httpx.Request) -> httpx.Response:
+        with httpx.Client(verify=self._ssl_context, trust_env=False) as http:
+            return http.send(request)
 
     async def _run_hedge(self, step: Hedge) -> dict[int, AttemptResult]:
         indexes = {asyncio.create_task(self._run_operation(step.attempts[0])): 0}
