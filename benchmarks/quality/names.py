@@ -1,11 +1,13 @@
-"""Prints the precision and recall of `names` on the model-labelled pairs of `name_variants.tsv`.
+"""Prints the precision and recall of `names` on model-labelled pairs.
 
-python -m benchmarks.quality.names
+python -m benchmarks.quality.names [--development]
 
+The rules were tuned on `name_variants.tsv`, and not on the default, `name_variants_held_out.tsv`.
 A line has the label, a category, a customer's name and a text. The label is `same` if the text means that
 customer, whether or not the matcher's rules cover the spelling.
 """
 
+import argparse
 from collections import Counter
 from pathlib import Path
 
@@ -13,7 +15,12 @@ from tenbridge.terms.names import NameMatch, encode_names, match_names
 
 
 def main() -> None:
-    lines = Path(__file__).with_name("name_variants.tsv").read_text().splitlines()
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument(
+        "--development", action="store_true", help="use the pairs that the rules were tuned on"
+    )
+    file_name = "name_variants.tsv" if parser.parse_args().development else "name_variants_held_out.tsv"
+    lines = Path(__file__).with_name(file_name).read_text().splitlines()
     pairs = [line.split("\t") for line in lines]
     matches = [match_names(text, encode_names([name]))[0] for *_, name, text in pairs]
     for (label, category), count in Counter((pair[0], pair[1]) for pair in pairs).items():

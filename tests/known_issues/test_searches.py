@@ -6,7 +6,6 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from tenbridge.gateway.search.queries import DEFAULT_TIMEOUT_MS
-from tenbridge.terms.names import encode_names, match_names
 from tests.known_issues.support import SETTINGS, SINGLE_NODE, KnownIssueError, detect_known_issue
 from tests.process.support import Gateway, put_texts, repeat_in_background
 from tests.terms.support import TermShard, matches_term
@@ -44,7 +43,6 @@ def test_amount_does_not_match_the_last_group_of_a_larger_one():
     [
         ("Smith-Jones", "SmithJones"),
         ("Nordvik SA", "Nordvik S. A."),
-        ("ODWYER", "O\u00b4Dwyer"),
         ("+54 9 11 2345-6789", "011 15-2345-6789"),
         ("+375 29 491-19-11", "80294911911"),
         ("6581234567", "8123 4567"),
@@ -58,21 +56,6 @@ def test_amount_does_not_match_the_last_group_of_a_larger_one():
 )
 def test_other_spelling_is_a_hit_or_a_possible_match(term, text):
     assert classify_term(term, text) != MISS
-
-
-@pytest.mark.xfail(reason="only an inner word is a middle name", raises=AssertionError, strict=True)
-@pytest.mark.parametrize(
-    ("name", "text"),
-    [
-        ("Dr. Maria Rossi", "Maria Rossi"),
-        ("Paul Berg Jr.", "Paul Berg"),
-        ("ROSSI MARIA ANNA", "Maria Rossi"),
-        ("Maria Rossi; Paul Berg", "Maria Rossi"),
-        ("Maria Rossi", "Maria Anna | Rossi"),
-    ],
-)
-def test_name_matches_beside_a_further_word(name, text):
-    assert any(match_names(text, encode_names([name])))
 
 
 @pytest.mark.xfail(reason="an IPv6 address is not one identifier", raises=AssertionError, strict=True)

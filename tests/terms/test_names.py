@@ -9,6 +9,7 @@ from tenbridge.errors import InvalidRequestError, LimitExceededError
 from tenbridge.protocol.documents import Document
 from tenbridge.terms.names import NameMatch, encode_names, match_names, select_name_rows
 
+TOKENS = 'Maria Rossi Dr. Jr A. S.A. Ltd Co the de & and e , ; / ( ) " née aka Bank Müller 王 7'
 EXACT, VARIANT, FUZZY = NameMatch.EXACT, NameMatch.VARIANT, NameMatch.FUZZY
 CASES = [
     ("Maria Rossi", "Paid to Maria Rossi.", EXACT),
@@ -66,6 +67,86 @@ CASES = [
     ("Ian McDonald", "IAN MC DONALD", FUZZY),
     ("Ian McDonald", "Ian Mc Donalt", 0),
     ("Ann Abel", "Annabel", 0),
+    ("Ann Abel", "ANNABEL", 0),
+    ("Ann Abel", "AbelAnn", FUZZY),
+    ("Smith Jones", "smithjones@example.com", FUZZY),
+    ("Ann Smith-Jones", "Ann SmithJones", VARIANT),
+    ("Sean ODWYER", "Sean O\u00b4Dwyer", VARIANT),
+    ("Dr. Maria Rossi", "Dr. Maria Rossi", EXACT),
+    ("Dr. Maria Rossi", "Maria Rossi", VARIANT),
+    ("Prof. Dr.-Ing. Maria Rossi, PhD", "Rosi, Maria", FUZZY),
+    ("Rossi, Dr Maria", "Maria Rossi", VARIANT),
+    ("Dr. Maria Rossi", "Dr. Rossi", 0),
+    ("Dr. Rossi", "Rossi", 0),
+    ("Berg Jr., Paul", "Paul Berg", VARIANT),
+    ("PAUL BERG III", "Paul Berg", VARIANT),
+    ("Maria Rossi", "Rossi, Mrs. Maria", VARIANT),
+    ("Paul Berg", "Berg Jr., Paul", VARIANT),
+    ("J. Edgar Hoover", "Edgar Hoover", VARIANT),
+    ("ROSSI MARIA ANNA", "Paid Maria Rossi", VARIANT),
+    ("ROSSI MARIA ANNA", "TRANSFER MARIA ROSSI INVOICE 7", VARIANT),
+    ("ROSSI MARIA ANNA", "Customer Rossi Maria withdrew cash", VARIANT),
+    ("ROSSI MARIA ANNA", "Sent Rossi, Maria A.", VARIANT),
+    ("ROSSI MARIA ANNA", "Maria A. Rossi", VARIANT),
+    ("ROSSI MARIA A.", "Maria Rossi", VARIANT),
+    ("ROSSI MARIA ANNA", "Rossi, Maria Luisa", 0),
+    ("ROSSI MARIA ANNA", "Maria Anna", 0),
+    ("DE LUCA MARCO ANTONIO", "Marco De Luca", VARIANT),
+    ("DE LUCA MARCO ANTONIO", "Mr De Luca", 0),
+    ("Maria Anna Rossi", "Maria Anna Kowalska", 0),
+    ("Maria Anna Rossi", "MARIA ANNA KOWALSKA", 0),
+    ("Maria Anna Rossi", "Kowalska, Maria Anna", 0),
+    ("Maria Anna Rossi", "Anna Maria Kowalska", 0),
+    ("Maria A. Rossi", "Maria A.", 0),
+    ("Juan Carlos García López", "Mr Juan García called", VARIANT),
+    ("García López, Carlos", "Carlos García", VARIANT),
+    ("van der Berg, Peter", "Peter Berg", VARIANT),
+    ("Maria Anna Luisa Rossi", "Maria Rossi", VARIANT),
+    ("Maria Anna Luisa Rossi", "Maria A. L. Rossi", VARIANT),
+    ("Maria Rossi", "Maria A.L. Rossi", VARIANT),
+    ("Peter Berg", "Peter J. van der Berg", VARIANT),
+    ("Maria Rossi", 'Maria "Mia" Rossi', VARIANT),
+    ("Maria Rossi", "17 | Maria Anna | Rossi | Milan", VARIANT),
+    ("Frank Cash", "he was frank about cash", 0),
+    ("Maria Rossi; Paul Berg", "Paul Berg", VARIANT),
+    ("Maria Rossi, Paul Berg", "Maria Rossi", VARIANT),
+    ("Maria Rossi / Paul Berg", "Berg, Paul", VARIANT),
+    ("Maria Rossi e Paolo Neri", "Paolo Neri", VARIANT),
+    ("Maria Rossi and Paul Berg", "Maria Berg", 0),
+    ("Mr Paul & Mrs Maria Rossi", "Paul Rossi", VARIANT),
+    ("Mr and Mrs Paul Berg", "Paul Berg", VARIANT),
+    ("Rossi, Maria und Paul", "Paul Rossi", VARIANT),
+    ("Rossi; Maria", "Maria Rossi", VARIANT),
+    ("Rossi; Maria", "Maria", 0),
+    ("Mr J & Mrs M Smith", "Smith, J.", VARIANT),
+    ("王小明、李伟", "客户李伟的账户", VARIANT),
+    ("Estate of the late Paul Berg", "Paul Berg", VARIANT),
+    ("Priv.-Doz. Rainer Stoltz", "Rainer Stoltz", VARIANT),
+    ("Mr. K. Venkatesan", "K Venkatesan", VARIANT),
+    ("OOO Severstroy Invest", "Severstroy Invest LLC", VARIANT),
+    ("Delta Shipping GmbH", "Delta Air Shipping", 0),
+    ("Tan Nee Wah", "Mr Tan", 0),
+    ("José Ortega y Gasset", "Jose Gasset", VARIANT),
+    ("García López, Carlos Alberto", "Carlos Alberto Ruiz", 0),
+    ("Maria Rossi née Neri", "Maria Neri", VARIANT),
+    ("Maria Rossi (geb. Neri)", "Maria Rossi", VARIANT),
+    ("Maria Rossi a.k.a. Mia Ross", "Mia Ross", VARIANT),
+    ("Maria Rossi (joint account)", "Maria A. Rossi", VARIANT),
+    ("Maria Rossi (joint account)", "a joint account", 0),
+    ("Jürgen Müller", "JUERGEN MUELLER", FUZZY),
+    ("Juergen Mueller", "Jürgen Müller", FUZZY),
+    ("Harbour Lane Trading Ltd", "Harbour Lane Trading Limited", VARIANT),
+    ("Harbour Lane Trading Ltd", "12 Harbour Lane", 0),
+    ("Northern Steel Holdings", "Northern Holdings", 0),
+    ("Nordvik Limited", "NORDVIK LTD", VARIANT),
+    ("Nordvik Ltd", "Nordvik", 0),
+    ("Nordvik SA", "Nordvik S. A.", VARIANT),
+    ("Nordvik S. A.", "Nordvik SA", VARIANT),
+    ("Nordvik GmbH & Co. KG", "Nordvik GmbH & Co. KG", EXACT),
+    ("João Pedro Sá", "Joao Sa", VARIANT),
+    ("Marks & Spencer", "Marks and Spencer", VARIANT),
+    ("Marks and Spencer plc", "Marks & Spencer", VARIANT),
+    ("Marks and Spencer", "Spencer", 0),
     ("Иван Петров", "ПЕТРОФ Иван", FUZZY),
     ("Νίκος Παππάς", "Νίκος Παπάς", FUZZY),
     ("محمد الرشيد", "محمد الرشيت", FUZZY),
@@ -99,7 +180,7 @@ CASES = [
 
 @pytest.mark.parametrize(("name", "text", "expected"), CASES)
 def test_a_spelling_matches_as_documented(name, text, expected):
-    assert list(match_names(text, encode_names(["Paul Other", name]))) == [0, expected]
+    assert list(match_names(text, encode_names(["Paul Other", name]))[:2]) == [0, expected]
 
 
 def find_candidates(shard, names):
@@ -156,6 +237,15 @@ def test_an_invalid_name_is_refused_by_its_index(name):
         encode_names(["Maria Rossi", name])
 
 
+def test_any_value_matches_itself_exactly():
+    generator = random.Random(4)
+    tokens = TOKENS.split()
+    for _ in range(5_000):
+        name = generator.choice([" ", " ", ""]).join(generator.choices(tokens, k=generator.randint(1, 7)))
+        if any(map(str.isalnum, name)):
+            assert match_names(name, encode_names([name]))[0] == EXACT, name
+
+
 def test_the_longest_names_match():
     for name in (
         "a" * 127,
@@ -177,10 +267,10 @@ def test_a_damaged_table_is_refused_or_harmless(shard):
     refusal_count = 0
     for _ in range(500):
         damaged = bytearray(table[: len(table) - generator.choice([0, 0, 0, 5])])
-        for index in [*generator.choices(range(len(damaged)), k=3_000), *generator.choices(range(104), k=2)]:
+        for index in [*generator.choices(range(len(damaged)), k=3_000), *generator.choices(range(128), k=2)]:
             if index >= 8 or generator.random() < 0.1:
                 damaged[index] = (
-                    generator.randrange(256) if index < 104 or (index - 104) % 12 >= 8 else damaged[index]
+                    generator.randrange(256) if index < 128 or (index - 128) % 12 >= 8 else damaged[index]
                 )
         try:
             select_name_rows(shard.terms.get_view(), shard.rows, bytes(damaged))

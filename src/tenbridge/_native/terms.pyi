@@ -87,10 +87,11 @@ def find_identifiers(query: str, table: tuple[bytes, bytes, bytes], is_possible:
 def hash_term(term: str, table: tuple[bytes, bytes, bytes], is_possible: bool, /) -> bytes: ...
 def match_terms(text: str, table: tuple[bytes, bytes, bytes], terms: bytes, /) -> bytes: ...
 def encode_names(
-    names: tuple[bytes, ...], table: tuple[bytes, bytes, bytes], max_size: int, /
+    names: tuple[tuple[bytes, int, int], ...], table: tuple[bytes, bytes, bytes], max_size: int, /
 ) -> bytes | None:
     """Return the table of `terms_source/names.h`, or None if it would exceed `max_size` bytes.
 
+    Each name has its `flags` and its `owner_distance`.
     A ValueError's text is the index of an invalid name.
     """
 

@@ -67,6 +67,8 @@ _EQUIVALENT_CHARACTERS = {
 _TRANSLATION = {ord(each): target for target, sources in _EQUIVALENT_CHARACTERS.items() for each in sources}
 # They belong to the previous kana, although their decompositions start with a space.
 _SPACING_SOUND_MARKS = "\u309b\u309c"
+# German and Spanish keyboards offer it for an apostrophe. Its decomposition starts with a space too.
+_ACUTE_ACCENT = "\u00b4"
 
 
 class FoldingTable(NamedTuple):
@@ -136,6 +138,8 @@ def _fold_character(character: str) -> str:
         return str(unicodedata.decimal(character))
     if category == "Sc":
         return "$"
+    if character == _ACUTE_ACCENT:
+        return "'"
     if character in _SPACING_SOUND_MARKS:
         return unicodedata.normalize("NFKD", character).lstrip()
     folded = unicodedata.normalize("NFKD", unicodedata.normalize("NFKD", character).casefold())

@@ -10,6 +10,7 @@ from tenbridge.errors import InvalidRequestError, LimitExceededError
 from tenbridge.limits import MAX_NAME_TABLE_BYTES
 from tenbridge.storage.rows import RowSnapshot
 from tenbridge.terms.conditions import create_snapshot
+from tenbridge.terms.name_readings import list_readings
 from tenbridge.terms.shard_terms import TermView
 
 # As in names.h.
@@ -25,12 +26,15 @@ class NameMatch(IntEnum):
 
 
 def encode_names(names: Sequence[str]) -> bytes:
-    """Return about 8 KB per name. Raises InvalidRequestError."""
+    """Return about 8 KB per name. Further readings follow all `names`. Raises InvalidRequestError."""
+    readings = list(map(list_readings, names))
+    owned = [(index, each[0]) for index, each in enumerate(readings)]
+    owned += [(index, reading) for index, each in enumerate(readings) for reading in each[1:]]
+    entries = [(text.encode(), flags, index - owner) for index, (owner, (text, flags)) in enumerate(owned)]
     try:
-        contents = tuple([name.encode() for name in names])
-        table = native.encode_names(contents, get_folding_table(), MAX_NAME_TABLE_BYTES)
+        table = native.encode_names(tuple(entries), get_folding_table(), MAX_NAME_TABLE_BYTES)
     except ValueError as error:
-        index = int(str(error))
+        index = owned[int(str(error))][0]
         raise InvalidRequestError(
             f"names[{index}]={reprlib.repr(names[index])} must have 1 to {MAX_NAME_WORDS} words, "
             f"with at most {MAX_NAME_LETTERS} letters and digits"
@@ -43,7 +47,7 @@ def encode_names(names: Sequence[str]) -> bytes:
 
 
 def match_names(text: str, names: bytes) -> bytes:
-    """Return the best `NameMatch` in `text`, or 0, for each name of a result of `encode_names`."""
+    """Return the best `NameMatch` in `text`, or 0, for each name and reading of `encode_names`."""
     best_matches = b""
     for variant in list_variants(text):
         if (matches := native.match_names(variant, get_folding_table(), names)) is None:

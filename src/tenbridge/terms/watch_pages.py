@@ -24,7 +24,7 @@ _RANGE_BYTES = 24
 # No word has this hash: see MARKER_COUNT in queries.h.
 _EMPTY_CONDITION = encode_word_ranges([0])
 # The table of names.h. The low bits of a key's `fields` are the index of its name.
-_MAX_TABLE_NAMES, _NAME_BYTES, _COUNT_BYTES = 1 << 12, 32, 8
+_MAX_TABLE_NAMES, _NAME_BYTES, _COUNT_BYTES = 1 << 12, 40, 8
 _NAME_KEY = np.dtype([("hash", "=u8"), ("fields", "=u4")])
 
 

@@ -98,16 +98,23 @@ static RowSet find_spelling_rows(const NameKeys *keys, RowSet empty_rows, unsign
 }
 
 static void add_rows_of_name(RowSet *rows, const NameKeys *keys, const Name *name) {
-    uint32_t required_words = name->words & ~name->middle_words, present_words = 0;
+    uint32_t required_words = name->words & ~(name->middle_words | name->family_words), present_words = 0;
     for (const Occurrence *each = keys->first; each < keys->stop; each++) {
         const NameKey *key = &keys->table->keys[each->value];
         present_words |= key->kind != PREFIX_KEY ? get_key_words(key) : 0;
     }
-    if (!required_words || (required_words & ~present_words)) return;
+    uint32_t other_words = name->family_words ? name->other_words & present_words : 0;
+    if (!required_words || (required_words & ~present_words) || (name->family_words && !other_words)) return;
     RowSet empty_rows = {.mask = rows->mask, .row_count = rows->row_count};
     RowSet name_rows = find_spelling_rows(keys, empty_rows, __builtin_ctz(required_words));
     while ((required_words &= required_words - 1) && name_rows.bitmap)
         intersect_rows(&name_rows, find_spelling_rows(keys, empty_rows, __builtin_ctz(required_words)));
+    if (other_words && name_rows.bitmap) {
+        RowSet other_rows = empty_rows;
+        for (; other_words; other_words &= other_words - 1)
+            unite_rows(&other_rows, find_spelling_rows(keys, empty_rows, __builtin_ctz(other_words)));
+        intersect_rows(&name_rows, other_rows);
+    }
     unite_rows(rows, name_rows);
 }
 

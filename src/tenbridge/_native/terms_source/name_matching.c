@@ -1,4 +1,4 @@
-/* Finds names in a text. A match assigns consecutive words of the text to all words of a name, in any order. */
+/* Finds names in a text. A match assigns consecutive words of the text to the words of a name, in any order. */
 #include "english.h"
 #include "hash.h"
 #include "names.h"
@@ -6,10 +6,8 @@
 
 /* A name that repeats a word has factorially many assignments. */
 enum { MAX_STEPS_PER_WORD = 1 << 10, MIN_STEP_LIMIT = 1 << 16 };
-enum { MAX_ABBREVIATION_LENGTH = 2, IDEOGRAPHIC_FULL_STOP = 0x3002 };
-
-static const char WHITESPACE[] = " \t\n\v\f\r";
-static const char PARTICLES[] = " al bin bint da das de del della den der di dos du el ibn la le ten ter van von y zu ";
+/* Of the text's parts between a name's words, one may be a middle name. The others are initials, particles and titles. */
+enum { MAX_SKIPPED_PARTS = 3 };
 
 typedef struct {
     const Text *text;
@@ -21,73 +19,72 @@ typedef struct {
 /* The words [first, stop) of the text are the `words` of a name. `name` is -1 before the first. */
 typedef struct {
     const Word *first, *stop;
-    int name, last_index;
-    uint32_t words;
-    bool has_edit, has_other_middle;
+    int name, last_index, skipped_count;
+    uint32_t words, initial_words; /* The text agrees with `initial_words` only in the first letter. */
+    bool has_edit, has_other_middle, has_middle_name, has_comma, is_reordered, needs_boundary;
 } Assignment;
 
-static inline const uint32_t *get_gap(const Word *word) { return word[-1].characters + word[-1].length; }
+static inline bool is_initial(const Word *first, const Word *stop) { return stop == first + 1 && first->length == 1; }
 
-uint64_t hash_spelling(const Word *first, const Word *stop) {
-    uint64_t hash = HASH_SEED;
-    for (const Word *word = first; word < stop; word++) {
-        for (const uint32_t *next = get_gap(word); word > first && next < word->characters; next++)
-            if (!is_any_of(*next, WHITESPACE)) hash = extend_hash(hash, *next);
-        hash = extend_hash(hash, word->hash);
-    }
-    return hash;
-}
-
-/* The end of a sentence or paragraph also ends a name. "|" does not: `tenbridge load` writes it between cells. */
-bool is_name_gap(const Word *word) {
-    size_t line_count = 0;
-    for (const uint32_t *next = get_gap(word); next < word->characters; next++) {
-        line_count += *next == '\n';
-        bool is_allowed = *next == '.' ? word->separator == '.' || word[-1].length <= MAX_ABBREVIATION_LENGTH
-                          : *next < 0x80 ? is_any_of(*next, WHITESPACE) || is_any_of(*next, ",-'`\"/_&()|")
-                                         : *next != IDEOGRAPHIC_FULL_STOP;
-        if (!is_allowed) return false;
-    }
-    return line_count < 2;
-}
-
-bool continues_part(const Word *word) {
-    bool joins_initials = is_any_of(word->separator, "./") && word->length == 1 && word[-1].length == 1;
-    return get_gap(word) == word->characters || is_any_of(word->separator, "-'`") || joins_initials;
-}
-
-static bool has_only_whitespace_before(const Word *word) {
-    const uint32_t *next = get_gap(word);
-    while (next < word->characters && is_any_of(*next, WHITESPACE)) next++;
-    return next == word->characters;
-}
-
-/* Returns the end of a middle name or initial that starts at `first`, or NULL. */
+/* Returns the end of a middle name, initial, particle or title that starts at `first`, or NULL. */
 static const Word *find_middle_stop(const Text *text, const Word *first) {
     const Word *stop = first + 1;
     while (stop < text->end && stop - first < MAX_NAME_WORDS && continues_part(stop)) stop++;
-    if (stop == text->end || continues_part(first) || join_words(first, stop).digit_count) return NULL;
+    if (continues_part(first) || join_words(first, stop).digit_count) return NULL;
     bool has_name_case = first->is_capitalized || !first[-1].is_capitalized;
-    if (first->length == 1 && stop == first + 1) return has_name_case || first->characters[1] == '.' ? stop : NULL;
-    bool is_name = is_listed(PARTICLES, first->characters, first->length) || (has_name_case && !is_stop_word(first));
-    return is_name && has_only_whitespace_before(first) && has_only_whitespace_before(stop) ? stop : NULL;
+    if (first->length == 1 && first->characters[1] == '.') return stop;
+    if (is_initial(first, stop)) return has_name_case || is_particle(first) ? stop : NULL;
+    bool is_plain_word = stop == first + 1 && is_context_word(first) && !is_title(first);
+    return is_particle(first) || (has_name_case && !is_plain_word) ? stop : NULL;
 }
 
-/* Returns whether `words` are exactly one middle part of `name`. */
-static bool is_middle_part(const Name *name, uint32_t words) {
-    uint32_t first = words & -words, next_start = name->part_starts & -(first << 1);
-    uint32_t part = ((next_start & -next_start) - 1) & -first & name->words;
-    return words == part && (first & name->part_starts & name->middle_words);
+/* Returns whether `neighbor` looks like a further word of the name that has the adjacent `word`. */
+static bool is_name_word(const Word *neighbor, const Word *word) {
+    return neighbor->length && !neighbor->digit_count && (neighbor->is_capitalized || !word->is_capitalized) &&
+           (!is_context_word(neighbor) || (neighbor->length == 1 && neighbor->characters[1] == '.'));
+}
+
+static bool has_further_word_after(const Word *stop) {
+    bool is_adjacent = stop->characters == stop[-1].characters + stop[-1].length || is_any_of(stop->separator, " -");
+    return is_adjacent && is_name_word(stop, stop - 1);
+}
+
+static bool has_further_word_before(const Word *first) {
+    if (!first[-1].length) return false;
+    const uint32_t *gap = first[-1].characters + first[-1].length;
+    gap += *gap == ',';
+    bool is_adjacent = gap == first->characters || (gap + 1 == first->characters && is_any_of(*gap, " -"));
+    return is_adjacent && is_name_word(first - 1, first);
+}
+
+/* "ROSSI MARIA ANNA" may be the "Maria Rossi" of a text, but "Maria Anna Rossi" is not its "Maria Anna Kowalska".
+ * In another order, a word in capitals after the name is not where the missing one would be. */
+static bool may_lack_family_name(const Text *text, const Assignment *assignment) {
+    const Word *stop = assignment->stop;
+    if (assignment->is_reordered)
+        return !has_further_word_after(stop) || !stop->is_capitalized || has_capital_at(text, stop, 1);
+    return !has_further_word_after(stop) && (assignment->has_comma || !has_further_word_before(assignment->first));
+}
+
+static bool is_complete(const Text *text, const Name *name, const Assignment *assignment) {
+    uint32_t missing_words = name->words & ~assignment->words, whole_words = assignment->words & ~assignment->initial_words;
+    bool splits_part = (missing_words ^ missing_words << 1) & name->words & ~name->part_starts;
+    if (splits_part || (missing_words & ~(name->middle_words | name->family_words)) || (missing_words && assignment->has_other_middle))
+        return false;
+    if ((name->family_words & ~whole_words) && !((name->other_words & whole_words) && may_lack_family_name(text, assignment))) return false;
+    bool needs_boundary = assignment->needs_boundary || name->flags & NEEDS_BOUNDARY;
+    return !needs_boundary || !(has_further_word_after(assignment->stop) || has_further_word_before(assignment->first));
 }
 
 static void record_match(Search *search, Assignment assignment) {
     const Name *name = &search->table->names[assignment.name];
-    uint32_t missing_words = name->words & ~assignment.words;
-    if (missing_words && (assignment.has_other_middle || !is_middle_part(name, missing_words))) return;
-    NameMatch match = assignment.has_edit                                                       ? FUZZY_MATCH
-                      : hash_spelling(assignment.first, assignment.stop) == name->spelling_hash ? EXACT_MATCH
-                                                                                                : VARIANT_MATCH;
-    if (match > search->matches[assignment.name]) search->matches[assignment.name] = match;
+    if (!is_complete(search->text, name, &assignment)) return;
+    bool is_exact = !(name->flags & IS_VARIANT) && hash_spelling(assignment.first, assignment.stop) == name->spelling_hash;
+    NameMatch match = assignment.has_edit || name->flags & IS_FUZZY ? FUZZY_MATCH : is_exact ? EXACT_MATCH : VARIANT_MATCH;
+    uint8_t *own_match = &search->matches[assignment.name];
+    uint8_t *owner_match = own_match - (name->owner_distance <= (uint32_t)assignment.name ? name->owner_distance : 0);
+    if (match > *own_match) *own_match = match;
+    if (match > *owner_match) *owner_match = match;
 }
 
 static void extend_assignment(Search *search, Assignment assignment);
@@ -103,8 +100,14 @@ static void assign_words(Search *search, Assignment assignment, uint64_t hash, c
             continue;
         if (table->names[key->name].touching_words >> key->first & 1 && assignment.last_index + 1 != key->first) continue;
         if (key->kind == INITIAL_KEY && key->length != 1 && assignment.stop->length != 1) continue;
-        Assignment next = {assignment.first, stop, key->name, key->last, assignment.words | words,
-                           assignment.has_edit || key->kind == EDIT_KEY, assignment.has_other_middle || key->kind == INITIAL_KEY};
+        if (key->kind == EDIT_KEY && key->length &&
+            (!has_capital_at(search->text, assignment.stop, key->length) || has_capital_at(search->text, assignment.stop, key->length - 1)))
+            continue;
+        Assignment next = assignment;
+        next.stop = stop, next.name = key->name, next.last_index = key->last, next.words |= words;
+        next.initial_words |= key->kind == INITIAL_KEY ? words : 0;
+        next.has_edit |= key->kind == EDIT_KEY;
+        next.is_reordered |= key->first < assignment.last_index;
         record_match(search, next);
         extend_assignment(search, next);
     }
@@ -124,15 +127,28 @@ static void assign_next_words(Search *search, Assignment assignment) {
     if (!joined.digit_count && joined.length >= MIN_EDITED_LENGTH) assign_words(search, assignment, joined.hash, word + 2, 1 << WORD_KEY);
 }
 
+/* Beyond a comma or a cell's end, a further word may belong to the next person of a list. */
+static void skip_middle_part(Search *search, Assignment assignment, const Word *stop) {
+    const Word *first = assignment.stop;
+    bool is_one_word = stop == first + 1, has_initials = first->length == 1 && stop[-1].length == 1;
+    bool is_filler = is_one_word && (is_particle(first) || is_title(first)), is_name = !is_filler && !has_initials;
+    if (stop == search->text->end || ++assignment.skipped_count > MAX_SKIPPED_PARTS) return;
+    if (is_name && (assignment.has_middle_name || search->table->names[assignment.name].flags & NEEDS_ALL_WORDS)) return;
+    bool is_enclosed = is_any_of(first->characters[-1], "\"(") && is_any_of(stop[-1].characters[stop[-1].length], "\")");
+    assignment.needs_boundary |= is_name && !is_enclosed && !(has_only_whitespace_before(first) && has_only_whitespace_before(stop));
+    assignment.stop = stop, assignment.has_other_middle |= !is_filler, assignment.has_middle_name |= is_name;
+    extend_assignment(search, assignment);
+}
+
 static void extend_assignment(Search *search, Assignment assignment) {
     const Name *name = &search->table->names[assignment.name];
     const Word *word = assignment.stop, *middle_stop;
-    if (!(name->words & ~assignment.words) || word == search->text->end || !(name->allows_any_gap || is_name_gap(word))) return;
+    if (!(name->words & ~assignment.words) || word == search->text->end || !(name->flags & ALLOWS_ANY_GAP || is_name_gap(word))) return;
+    assignment.has_comma |= !continues_part(word) && !has_only_whitespace_before(word);
     assign_next_words(search, assignment);
-    if (assignment.has_other_middle || !(middle_stop = find_middle_stop(search->text, word))) return;
+    if (!(middle_stop = find_middle_stop(search->text, word))) return;
     assign_words(search, assignment, hash_characters(HASH_SEED, word->characters, 1), middle_stop, 1 << INITIAL_KEY);
-    assignment.stop = middle_stop, assignment.has_other_middle = true;
-    if (is_name_gap(middle_stop)) assign_next_words(search, assignment);
+    skip_middle_part(search, assignment, middle_stop);
 }
 
 bool match_names(const Text *text, const NameTable *table, uint8_t *matches) {

@@ -3,6 +3,9 @@
 #include "occurrences.h"
 #include "patterns.h"
 
+/* Shorter words, such as "Annabel", are names by themselves. */
+enum { MIN_JOINED_NAME_LENGTH = 10 };
+
 _Static_assert(sizeof(NameKey) == sizeof(Occurrence), "keys are sorted as occurrences");
 
 typedef struct {
@@ -10,6 +13,7 @@ typedef struct {
     const FoldingTable *folding;
     const Word *words;
     size_t name;
+    bool has_edits;
 } KeyOutput;
 
 static void add_key(const KeyOutput *output, uint64_t hash, const Word *first, const Word *stop, NameKeyKind kind, size_t length) {
@@ -21,7 +25,7 @@ static void add_key(const KeyOutput *output, uint64_t hash, const Word *first, c
  * of the two words has MIN_EDITED_LENGTH letters. */
 static void add_edits(const KeyOutput *output, const Word *first, const Word *stop) {
     JoinedWords joined = join_words(first, stop);
-    if (joined.digit_count || joined.length + 1 < MIN_EDITED_LENGTH) return;
+    if (!output->has_edits || joined.digit_count || joined.length + 1 < MIN_EDITED_LENGTH) return;
     bool is_long = joined.length >= MIN_EDITED_LENGTH;
     const FoldingTable *folding = output->folding;
     uint32_t letters[MAX_NAME_CHARACTERS], alphabet[MAX_ALPHABET_SIZE], *end = letters;
@@ -44,10 +48,14 @@ static void add_edits(const KeyOutput *output, const Word *first, const Word *st
     }
 }
 
-/* "DeLuca" is one edit from "De Luca". */
-static void add_space_edit(const KeyOutput *output, const Word *first) {
+/* "DeLuca" is one edit from "De Luca". A short whole name must be written so, with its inner capital. */
+static void add_space_edit(const KeyOutput *output, const Word *first, bool is_whole_name) {
     JoinedWords joined = join_words(first, first + 2);
-    if (!joined.digit_count && joined.length >= MIN_EDITED_LENGTH) add_key(output, joined.hash, first, first + 2, EDIT_KEY, 0);
+    if (!output->has_edits || joined.digit_count || joined.length < MIN_EDITED_LENGTH) return;
+    bool needs_capital = is_whole_name && joined.length < MIN_JOINED_NAME_LENGTH;
+    add_key(output, joined.hash, first, first + 2, EDIT_KEY, needs_capital ? first->length : 0);
+    uint64_t reversed_hash = extend_word_hash(first[1].hash, first, first + 1);
+    if (is_whole_name) add_key(output, reversed_hash, first, first + 2, EDIT_KEY, needs_capital ? first[1].length : 0);
 }
 
 static void add_splits(const KeyOutput *output, const Word *word) {
@@ -60,7 +68,7 @@ static void add_splits(const KeyOutput *output, const Word *word) {
 
 static inline bool is_touching(const Word *word) { return word->characters == word[-1].characters + word[-1].length; }
 
-static void add_part_keys(const KeyOutput *output, const Word *first, const Word *stop, bool is_middle) {
+static void add_part_keys(const KeyOutput *output, const Word *first, const Word *stop, bool is_optional) {
     bool is_joinable = stop > first + 1;
     for (const Word *word = first; word < stop; word++) {
         add_key(output, word->hash, word, word + 1, WORD_KEY, 0);
@@ -71,7 +79,7 @@ static void add_part_keys(const KeyOutput *output, const Word *first, const Word
         is_joinable &= word == first || !is_touching(word);
     }
     if (is_joinable) add_edits(output, first, stop);
-    if (is_middle) add_key(output, hash_characters(HASH_SEED, first->characters, 1), first, stop, INITIAL_KEY, join_words(first, stop).length == 1);
+    if (is_optional) add_key(output, hash_characters(HASH_SEED, first->characters, 1), first, stop, INITIAL_KEY, join_words(first, stop).length == 1);
 }
 
 /* Returns the first word of the given names, which follow the comma of "Rossi, Maria Anna". */
@@ -82,23 +90,44 @@ static const Word *find_given_name(const Text *text) {
     return text->words;
 }
 
-bool add_name(NameTableBuilder *builder, const Text *text, const FoldingTable *folding) {
+static const Word *find_part_stop(const Text *text, const Word *first) {
+    const Word *stop = first + 1;
+    while (stop < text->end && continues_part(stop)) stop++;
+    return stop;
+}
+
+/* Without a comma, the last part is a family name, or a middle name as in "ROSSI MARIA ANNA". */
+static void mark_optional_words(Name *name, const Text *text) {
+    const Word *given_name = find_given_name(text);
+    bool has_comma = given_name > text->words, has_first_word = false;
+    for (const Word *first = text->words, *stop; first < text->end; first = stop) {
+        stop = find_part_stop(text, first);
+        uint32_t part = ((UINT32_C(1) << (stop - first)) - 1) << (first - text->words);
+        bool has_digit = join_words(first, stop).digit_count, is_last = stop == text->end;
+        bool is_initials = first->length == 1 && stop[-1].length == 1 && !is_touching(stop - 1);
+        bool is_whole = !has_digit && !is_initials && !(stop == first + 1 && is_particle(first) && !is_last);
+        if (first > given_name && (has_comma || !is_last)) name->middle_words |= part;
+        if (has_comma ? first < given_name && !has_digit : is_last && name->other_words && !has_digit) name->family_words |= part;
+        if (is_whole && (has_comma ? first < given_name : has_first_word)) name->other_words |= part;
+        has_first_word |= is_whole;
+    }
+    if (!name->other_words) name->family_words = 0;
+}
+
+bool add_name(NameTableBuilder *builder, const Text *text, const FoldingTable *folding, uint32_t flags, uint32_t owner_distance) {
     size_t word_count = text->end - text->words;
     if (!word_count || word_count > MAX_NAME_WORDS || join_words(text->words, text->end).length >= MAX_NAME_CHARACTERS) return false;
-    KeyOutput output = {&builder->keys, folding, text->words, builder->names.size / sizeof(Name)};
-    Name name = {.spelling_hash = hash_spelling(text->words, text->end), .words = (UINT32_C(1) << word_count) - 1};
-    const Word *given_name = find_given_name(text);
+    KeyOutput output = {&builder->keys, folding, text->words, builder->names.size / sizeof(Name), !(flags & HAS_NO_EDITS)};
+    Name name = {hash_spelling(text->words, text->end), (UINT32_C(1) << word_count) - 1, .flags = flags, .owner_distance = owner_distance};
+    if (!(flags & NEEDS_ALL_WORDS)) mark_optional_words(&name, text);
     for (const Word *first = text->words, *stop; first < text->end; first = stop) {
-        for (stop = first + 1; stop < text->end && continues_part(stop);) stop++;
-        bool is_middle = first > given_name && (stop < text->end || given_name > text->words);
-        add_part_keys(&output, first, stop, is_middle);
+        stop = find_part_stop(text, first);
+        add_part_keys(&output, first, stop, (name.middle_words | name.family_words) >> (first - text->words) & 1);
         name.part_starts |= UINT32_C(1) << (first - text->words);
-        for (const Word *word = first; word < stop; word++) {
-            uint32_t bit = UINT32_C(1) << (word - text->words);
-            name.middle_words |= is_middle ? bit : 0;
-            name.touching_words |= word > first && is_touching(word) ? bit : 0;
-            if (word_count > 2 && word > text->words && word->separator == ' ') add_space_edit(&output, word - 1);
-            name.allows_any_gap |= word > text->words && !is_name_gap(word);
+        for (const Word *word = first + (first == text->words); word < stop; word++) {
+            name.touching_words |= (uint32_t)is_touching(word) << (word - text->words);
+            if (word->separator == ' ') add_space_edit(&output, word - 1, word_count == 2);
+            name.flags |= is_name_gap(word) ? 0 : ALLOWS_ANY_GAP;
         }
     }
     append_bytes(&builder->names, &name, sizeof name);

@@ -121,9 +121,11 @@ PyObject *bind_encode_names(PyObject *Py_UNUSED(module), PyObject *arguments) {
     Buffer output = {0};
     for (Py_ssize_t i = 0; i < PyTuple_GET_SIZE(names) && !output.has_failed && !PyErr_Occurred(); i++) {
         Span name;
-        if (!PyArg_Parse(PyTuple_GET_ITEM(names, i), "y#", &name.data, &name.size)) break;
+        unsigned flags, owner_distance;
+        if (!PyArg_Parse(PyTuple_GET_ITEM(names, i), "(y#II)", &name.data, &name.size, &flags, &owner_distance)) break;
         if (!parse_text(&text, name, &table, false)) output.has_failed = true;
-        else if (i == MAX_NAME_COUNT || !add_name(&builder, &text, &table)) PyErr_Format(PyExc_ValueError, "%zd", i);
+        else if (i == MAX_NAME_COUNT || !add_name(&builder, &text, &table, flags, owner_distance))
+            PyErr_Format(PyExc_ValueError, "%zd", i);
         if (builder.keys.size > max_size) break;
     }
     free_text(&text);
