@@ -50,3 +50,22 @@ These have tests of their own, but no independent checker under random faults:
 | A search may skip the wait for its record after a block write of 50 ms, which no client sees | A loss needs a crash within 5 s, and at most a quarter of the kills that follow a response may lose the record of a search faster than 100 ms. With `--slow-disks`, each fsync before such a kill takes 10 ms, so that records queue. | Forbidding every loss fails on a starved machine. Excusing a loss after any slow request excuses all, because the workload always has one. |
 | Is a read's record synced? SIGKILL keeps the page cache. | A read may not be faster than the delay of its process's fsyncs. | Cutting the power needs separate machines. |
 | Races of share filters | Faults that hold them open: members reach only one replica, which then loses its peers; or a shard loses shard 0 for three policy changes. Each document has its own client. | More random faults: one client per group of documents was blocked by the first barrier, and sent nothing during the lease. |
+
+## Planted defects
+
+The features' authors wrote the patches, which were applied unread to 6b6728df. Each checker also has doctored histories in `tests/faults/test_*_checker.py`.
+
+| Defect | Run | Result |
+|---|---|---|
+| None | `races --seed 1003 --duration 75 --sites 3 --shards 2 --coordinators 1` | No violation in 274,949 forbidden and 11,353 required hits |
+| An overwrite under a share filter is no barrier | The same | 158 violations of `sharing`, 5 of `shared_lists` |
+| A policy change does not wait for the shards' copies | The same | **Missed.** The only partition of shard 0 lasted 3 s, and no change fell into it. |
+| | The same, with twice as many such partitions, of 9 s each | 1,272 and 19 violations |
+| A node replies without waiting for its audit record | `run --seed 1002 --duration 200 --audit --slow-disks` | 7 of 13 kills lost a record; 254 records in all. Without the defect, 0 of 27 kills in three runs did. |
+
+## Reviews of changed checks
+
+| Change | Verdict |
+|---|---|
+| 16c03f5a, cursors and share filters | Stricter: every history that failed before still fails. |
+| 6b6728df, the benchmark counts a dense answer as a miss | Stricter for latency. But such answers are no longer sampled for their scores, so any in a run without faults must be reported. |

@@ -27,22 +27,18 @@ def run_harness(output_directory, options, command="run", common_options=COMMON_
     return json.loads((output_directory / "report.json").read_text())["figures"]
 
 
-def test_guarantees_hold_under_seeded_faults(tmp_path):
-    run_harness(tmp_path / "run", "--unprivileged --seed=1 --sites=3")
-
-
-def test_share_filters_hold_under_seeded_faults(tmp_path):
-    run_harness(tmp_path / "run", "--sharing --unprivileged --seed=1 --sites=3 --duration=15")
-
-
-def test_watches_give_one_event_per_match_under_seeded_faults(tmp_path):
-    run_harness(tmp_path / "run", "--watches --unprivileged --seed=1 --sites=3 --duration=20")
-
-
+# The longest tests are first and third, because pytest-xdist gives each worker two at first.
 def test_sites_survive_a_second_fault_after_a_demotion(tmp_path):
     options = "--duration=1 --sites=4 --shards=2 --coordinators=1 --documents=500"
     figures = run_harness(tmp_path / "run", options, "demotion", common_options="")
     assert figures["faults"].keys() == set(FAULT_TYPES)
+
+
+def test_cursors_listings_tokens_and_audit_logs_hold_under_seeded_faults(tmp_path):
+    options = (
+        "--cursors --listings --tokens --audit --unprivileged --seed=1 --sites=3 --writers=1 --duration=30"
+    )
+    run_harness(tmp_path / "run", options)
 
 
 @pytest.mark.skipif(
@@ -54,3 +50,15 @@ def test_guarantees_hold_with_partitions_slow_disks_and_abstaining_sites(tmp_pat
     figures = run_harness(tmp_path / "run", "--slow-disks --seed=7 --sites=5 --abstaining-sites=2")
     assert {"partition_two_way", "delay_disk_syncs"} <= figures["faults"].keys()
     assert figures["rounds_committed"] > 0
+
+
+def test_guarantees_hold_under_seeded_faults(tmp_path):
+    run_harness(tmp_path / "run", "--unprivileged --seed=1 --sites=3")
+
+
+def test_share_filters_hold_under_seeded_faults(tmp_path):
+    run_harness(tmp_path / "run", "--sharing --unprivileged --seed=1 --sites=3 --duration=15")
+
+
+def test_watches_give_one_event_per_match_under_seeded_faults(tmp_path):
+    run_harness(tmp_path / "run", "--watches --unprivileged --seed=1 --sites=3 --duration=20")
