@@ -79,6 +79,7 @@ class Result(NamedTuple):
     outcome: str
     latency_s: float
     round_trip_s: float
+    query_count: int
 
 
 class Window(NamedTuple):
@@ -134,7 +135,7 @@ class Exchange:
         # Earlier builds lack the field.
         if round_trip_s == max(ROUND_TRIPS_S) and hasattr(request, "is_urgent"):
             request = replace(request, is_urgent=True)
-        self._query_count, self._calls = len(request.batch.limits), []
+        self.query_count, self._calls = len(request.batch.limits), []
         with network.flusher:
             for index, peer in enumerate(peers):
                 tie = Tie(tie_id, peers[1 - index].name, index > 0) if len(peers) > 1 else None
@@ -144,7 +145,7 @@ class Exchange:
     def _record_reply(self, is_backup: bool, reply: object) -> None:
         outcome = (reply.failure or "answered") if isinstance(reply, SiteReply) else reply.code
         if outcome == "answered":
-            check_hit_block(reply.hits.block, self._query_count)
+            check_hit_block(reply.hits.block, self.query_count)
         elif is_backup:
             return
         if (latency_s := time.monotonic() - self.due_time) < TIMEOUT_S:
@@ -166,7 +167,7 @@ async def send_requests(networks: list[Network], requests: list[SiteRequest], wi
             due_time += generator.expovariate(window.rate)
     await asyncio.sleep(TIMEOUT_S)
     measured = [each for each in exchanges if each.due_time >= window.start_time]
-    return [Result(each.outcome, each.latency_s, each.round_trip_s) for each in measured]
+    return [Result(each.outcome, each.latency_s, each.round_trip_s, each.query_count) for each in measured]
 
 
 def run_load_process(
@@ -232,6 +233,8 @@ def format_window(rate: float, duration_s: float, usage: Counter[str], results: 
         latencies_ms = [1_000 * each.latency_s for each in results if each.outcome == outcome]
         percentiles = "/".join(f"{value:.1f}" for value in np.percentile(latencies_ms, [50, 99, 99.9]))
         parts.append(f"{outcome}={len(latencies_ms) / duration_s:.1f}/s({percentiles}ms)")
+    query_count = sum(each.query_count for each in results if each.outcome == "answered")
+    parts.append(f"answered_queries={query_count / duration_s:.0f}/s")
     parts.append("fan_out={:.1f}/{:.1f}ms".format(*estimate_fan_out(results)))
     return " ".join(parts)
 
