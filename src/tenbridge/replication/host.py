@@ -86,6 +86,8 @@ class ReplicationHost:
         nodes: Sequence[str] = (),
     ) -> None:
         self._send_payload = send
+        # Encloses the calls of `send` that end a turn, so that they can be written without a further one.
+        self.send_context: contextlib.AbstractContextManager[None] = contextlib.nullcontext()
         self._clock_monitor = ClockMonitor(lease_duration_s)
         self._threads = ThreadPool(_THREADS_PER_GROUP * max(len(groups), 1), "replication")
         self._loop: asyncio.AbstractEventLoop | None = None
@@ -254,9 +256,10 @@ class ReplicationHost:
         try:
             self._process_groups(self._loop)
             outgoing, self._outgoing = self._outgoing, defaultdict(list)
-            for peer, messages in outgoing.items():
-                for payload in _encode_payloads(messages):
-                    self._send_payload(peer, payload)
+            with self.send_context:
+                for peer, messages in outgoing.items():
+                    for payload in _encode_payloads(messages):
+                        self._send_payload(peer, payload)
         except Exception as error:
             self._report_failure(error)
 

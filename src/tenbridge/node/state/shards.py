@@ -264,6 +264,7 @@ class LocalShards:
             self._send_payload,
             lease_duration_s,
         )
+        self.host.send_context = network.flusher
         self.replicas = {
             shard: ShardReplica(shard, members, state, self.host.replicas[shard])
             for shard, (members, state) in groups.items()
