@@ -48,6 +48,8 @@ T = TypeVar("T")
 FORMAT_VERSION = 3
 # One for each index slot. The features of a further backbone replace those that were written longest ago.
 MAX_BACKBONE_COUNT = 2
+# A step of the pair filters costs a seek, which takes as long as reading this many keys.
+MIN_PAIR_FILTER_STEP_KEYS = 64
 PAIRS_PER_ERASURE_PAGE = 1_024
 
 CONFIGURATION_VALUE = "configuration"
@@ -634,7 +636,7 @@ class DocumentStore:
 
     def _read_pair_keys(self, key_count: int) -> None:
         for pair_filter in self._pair_filters.values():
-            pair_filter.read_stored_keys(key_count)
+            pair_filter.read_stored_keys(max(key_count, MIN_PAIR_FILTER_STEP_KEYS))
 
     def _read_pairs(self, document_id: bytes) -> dict[bytes, StoredPair]:
         """Return the id's pairs by key, the current ones first."""
