@@ -1,7 +1,7 @@
 """A follower adopts a peer's segments only if they fit its rows, its erasures and its own segments."""
 
 import asyncio
-from itertools import pairwise
+from itertools import pairwise, product
 from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
@@ -20,6 +20,7 @@ from tests.index.support import IndexedShards, create_vectors
 
 DIMENSION = 8
 SHA256 = "index"
+NODE_NAMES = ("first", "follower", "builder")
 
 
 class Node(IndexedShards):
@@ -33,10 +34,13 @@ class Node(IndexedShards):
         )
         handlers = {}
         network = Mock(register=lambda method, handler: handlers.update({method.name: handler}))
+        network.identity.name = directory.name
+        network.get_site().peers = [SimpleNamespace(name=name) for name in NODE_NAMES]
         self.sharing = SegmentSharing(network, self.local_shards, directory, AsyncMock())
         self.peer = Mock(
             is_connected=True, call=lambda method, request, _: handlers[method.name](Mock(), request)
         )
+        self.peer.name = directory.name
         self.add_rows(6_000, 1)
         self.run_jobs()
 
@@ -50,9 +54,9 @@ class Node(IndexedShards):
             shard: SimpleNamespace(rows=rows, members=()) for shard, rows in snapshots
         }
 
-    def follow_peer(self, peer):
+    def follow_peer(self, *peers):
         """Return the levels of the installed copies."""
-        self.sharing.list_later_equal_peers = lambda: [peer]
+        self.sharing.list_equal_peers = lambda: list(peers)
         job = self.index.plan_job(self.get_snapshots())
 
         async def install_copies():
@@ -118,8 +122,37 @@ def test_follower_waits_for_a_running_build(nodes):
             builder.index.install_job(job)
         return call_peer(*arguments)
 
+    builder.peer.call = call_and_finish_build
     with builder.sharing.announce_build(SHA256):
-        assert follower.follow_peer(Mock(call=call_and_finish_build)) == [1]
+        # The machine becomes slow only during the build.
+        builder.sharing.is_machine_slow = lambda: True
+        assert follower.follow_peer(builder.peer) == [1]
+
+
+def test_slow_peer_is_skipped_and_follows_an_earlier_node(nodes):
+    earlier, last = nodes
+    last.sharing.is_machine_slow = lambda: True
+    with last.sharing.announce_build(SHA256):
+        assert earlier.follow_peer(last.peer) == []
+    earlier.run_jobs()
+    assert last.follow_peer(earlier.peer) == [1]
+
+
+def test_slow_node_follows_the_first_peer_that_is_not_slow(nodes, tmp_path):
+    (slow_peer, last), first = nodes, Node(tmp_path / "first")
+    first.add_rows(1_000, 2)
+    first.run_jobs()
+    slow_peer.sharing.is_machine_slow = last.sharing.is_machine_slow = lambda: True
+    assert last.follow_peer(slow_peer.peer, first.peer) == [1]
+
+
+@pytest.mark.parametrize("slow_flags", list(product([False, True], repeat=2)))
+def test_exactly_one_of_two_nodes_may_wait_for_the_other(nodes, slow_flags):
+    for node, is_slow in zip(nodes, slow_flags, strict=True):
+        node.sharing.is_machine_slow = lambda is_slow=is_slow: is_slow
+    first_waits = nodes[0].sharing.is_preferred_builder(nodes[1].peer, SHA256, slow_flags[1])
+    second_waits = nodes[1].sharing.is_preferred_builder(nodes[0].peer, SHA256, slow_flags[0])
+    assert (first_waits, second_waits) == ((False, True) if slow_flags == (False, True) else (True, False))
 
 
 def test_idle_or_failing_peer_leaves_the_job_to_the_follower(nodes):

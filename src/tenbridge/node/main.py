@@ -16,6 +16,7 @@ from tenbridge.node.builds.embedding import RowEmbedder
 from tenbridge.node.builds.samples import SiteSampler
 from tenbridge.node.builds.segment_sharing import SegmentSharing
 from tenbridge.node.builds.segments import IndexMaintenance
+from tenbridge.node.builds.stolen_time import StolenTimeMeter
 from tenbridge.node.builds.term_indexing import TermMaintenance
 from tenbridge.node.builds.training import TrainingService
 from tenbridge.node.builds.training_policy import TrainingPolicy
@@ -148,6 +149,7 @@ async def _run_services(
     )
     health = NodeHealth(shards, slots, backfill, worker, tasks)
     sharing.is_build_stalled = health.is_build_stalled
+    sharing.is_machine_slow = StolenTimeMeter(tasks).is_machine_slow
     assignments = AssignmentSharing(network, shards, slots.directory, worker)
     indexes = IndexMaintenance(shards, models, sampler, worker, sharing, assignments, tasks)
     eraser = Eraser(shards, slots, indexes, terms, sharing, directory)

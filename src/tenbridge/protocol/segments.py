@@ -17,11 +17,15 @@ class SegmentRequest(Struct, frozen=True):
 
 
 class SegmentChunk(Struct, frozen=True):
-    """`content` is empty at the end of the file, and while there is no file."""
+    """`content` is empty at the end of the file, and while there is no file.
+
+    The machine of a node that `is_slow` lacks CPU time, so its peers do not wait for its builds.
+    """
 
     content: bytes
     is_building: bool
     total_bytes: int = 0
+    is_slow: bool = False
 
 
 class SegmentExtent(Struct, frozen=True):
@@ -36,6 +40,7 @@ class SegmentExtent(Struct, frozen=True):
 class SegmentList(Struct, frozen=True):
     extents: list[SegmentExtent]
     is_building: bool
+    is_slow: bool = False
 
 
 class AssignmentTask(Struct, frozen=True):

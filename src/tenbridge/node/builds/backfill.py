@@ -2,8 +2,9 @@
 
 A shard's rows form blocks, and its replicas own the blocks in rotation. A replica asks a block's owner for
 the vectors; the owner copies them from any peer that has them, and embeds the rest. When the owner does not
-answer or has stalled, the next replica in the rotation takes over. The same steps serve a new version, a late
-site, a rollback, an empty disk and a corrupt file.
+answer or has stalled, the next replica in the rotation takes over. A replica that has finished its own blocks
+embeds those of a slower owner from the last one backwards, and that owner later copies them. The same steps
+serve a new version, a late site, a rollback, an empty disk and a corrupt file.
 
 No coroutine keeps an index in a variable. A traceback's reference cycle would keep its files mapped, and
 so on disk, long after the version has been retired.
@@ -43,6 +44,8 @@ FAILED_PEER_SKIP_S = 10.0
 EMPTY_PEER_SKIP_S = 0.5
 # An owner has stalled if for this long it has finished no row or block, and its worker has not computed.
 STALL_TIMEOUT_S = 10.0
+# A slower owner keeps this many of its next blocks, which it may be embedding or have embedded already.
+RESERVED_OWNER_BLOCKS = 4
 # Search structures and row checksums, besides the float16 vector.
 OVERHEAD_BYTES_PER_ROW = 128
 
@@ -50,6 +53,21 @@ OVERHEAD_BYTES_PER_ROW = 128
 def compute_block_range(block: int) -> tuple[int, int]:
     """Return the block's first row, and the row after its last."""
     return block * BLOCK_ROWS, (block + 1) * BLOCK_ROWS
+
+
+class _OwnerBlocks:
+    """A shard's blocks with the owner of `first_block`. `rotation` begins with that owner."""
+
+    def __init__(self, replica: ShardReplica, first_block: int) -> None:
+        owner_index = (first_block + replica.shard) % len(replica.members)
+        self.replica = replica
+        self.rotation = replica.members[owner_index:] + replica.members[:owner_index]
+        self.next_block = first_block
+
+    def get_helper(self) -> str | None:
+        """One replica per shard helps, so that the owner finds consecutive blocks at the same peer."""
+        others = self.rotation[1:]
+        return others[self.replica.shard % len(others)] if others else None
 
 
 class Backfill:
@@ -127,51 +145,60 @@ class Backfill:
                 owner_semaphores = defaultdict[str, asyncio.Semaphore](
                     partial(asyncio.Semaphore, BLOCKS_PER_OWNER)
                 )
+                sequences = []
                 for replica in replicas:
                     row_count = replica.rows.row_count
                     self._embedder.require_index(model.sha256).reserve_rows(replica.shard, row_count)
-                    for first_block in range(len(replica.members)):
-                        group.create_task(
-                            self._fill_blocks(replica, model.sha256, first_block, owner_semaphores)
-                        )
+                    sequences += [_OwnerBlocks(replica, block) for block in range(len(replica.members))]
+                for blocks in sequences:
+                    group.create_task(
+                        self._fill_blocks(blocks, model.sha256, owner_semaphores[blocks.rotation[0]])
+                    )
+                # These tasks queue behind the node's own blocks. An owner reaches the last shards last.
+                name = self._network.identity.name
+                for blocks in reversed(sequences):
+                    if blocks.get_helper() == name:
+                        group.create_task(self._steal_blocks(blocks, model.sha256, owner_semaphores[name]))
         except* (TenbridgeError, OSError) as errors:
             self.problem = f"the backfill of version {model.version} is waiting: {errors.exceptions[0]}"
             await asyncio.sleep(1)
         self._shards.report_change()
 
-    async def _fill_blocks(
-        self,
-        replica: ShardReplica,
-        sha256: str,
-        first_block: int,
-        owner_semaphores: Mapping[str, asyncio.Semaphore],
-    ) -> None:
-        """Fill every block that has the same owner as `first_block`."""
-        owner_index = (first_block + replica.shard) % len(replica.members)
-        rotation = replica.members[owner_index:] + replica.members[:owner_index]
-        async with owner_semaphores[rotation[0]]:
-            row_count, block = replica.rows.row_count, first_block
-            while (row := self._find_first_missing_row(replica, sha256, block)) is not None:
+    async def _fill_blocks(self, blocks: _OwnerBlocks, sha256: str, semaphore: asyncio.Semaphore) -> None:
+        replica, stride = blocks.replica, len(blocks.rotation)
+        async with semaphore:
+            row_count = replica.rows.row_count
+            while (row := self._find_first_missing_row(replica, sha256, blocks.next_block)) is not None:
                 # The first block of this owner from that row's block on.
-                block += -((block - row // BLOCK_ROWS) // len(rotation)) * len(rotation)
-                if compute_block_range(block)[0] >= row_count:
+                blocks.next_block += -((blocks.next_block - row // BLOCK_ROWS) // stride) * stride
+                if compute_block_range(blocks.next_block)[0] >= row_count:
                     break
-                request = VectorRequest(
-                    replica.shard,
-                    sha256,
-                    block,
-                    embed=True,
-                    generation=self._shards.get_generation(replica.shard),
-                )
-                for name in rotation:
+                request = self._create_request(replica, sha256, blocks.next_block)
+                for name in blocks.rotation:
                     if not len(self._find_missing_rows(request)):
                         break
                     if name == self._network.identity.name:
                         await asyncio.shield(self._start_owned_block(request))
                     else:
                         await self._copy_block(name, request)
-                block += len(rotation)
+                blocks.next_block += stride
                 await asyncio.sleep(0)
+
+    async def _steal_blocks(self, blocks: _OwnerBlocks, sha256: str, semaphore: asyncio.Semaphore) -> None:
+        """Produce another owner's blocks, from the last to those that this node is about to ask it for."""
+        replica, stride = blocks.replica, len(blocks.rotation)
+        async with semaphore:
+            for block in reversed(range(blocks.next_block, -(-replica.rows.row_count // BLOCK_ROWS), stride)):
+                if block < blocks.next_block + RESERVED_OWNER_BLOCKS * stride:
+                    break
+                request = self._create_request(replica, sha256, block)
+                if len(self._find_missing_rows(request)):
+                    await asyncio.shield(self._start_owned_block(request))
+                await asyncio.sleep(0)
+
+    def _create_request(self, replica: ShardReplica, sha256: str, block: int) -> VectorRequest:
+        generation = self._shards.get_generation(replica.shard)
+        return VectorRequest(replica.shard, sha256, block, embed=True, generation=generation)
 
     def _find_first_missing_row(self, replica: ShardReplica, sha256: str, first_block: int) -> int | None:
         index = self._embedder.require_index(sha256)

@@ -1,4 +1,4 @@
-"""Instead of running a large job, a node copies the segments of the last node with the same shards.
+"""Instead of a large job, a node copies the segments of the preferred node with the same shards.
 
 Equal segments give equal plans, so that node runs the job, and this one mirrors its progress meanwhile. After
 any failure this node builds its own. Measurements are in journal/migration-time.md.
@@ -54,12 +54,13 @@ class SegmentFollower:
         jobs: list[IndexJob] = []
         copies: list[Copy] = []
         try:
-            for peer in self._sharing.list_later_equal_peers():
+            for peer in self._sharing.list_equal_peers():
                 if not peer.is_connected or read_clock() < self._skip_until.get(peer.name, 0):
                     continue
                 try:
-                    copies = await self._follow_peer(peer, sha256, job, is_cancelled, jobs)
-                    break
+                    if (result := await self._follow_peer(peer, sha256, job, is_cancelled, jobs)) is not None:
+                        copies = result
+                        break
                 except (TenbridgeError, OSError) as error:
                     logger.info("could not copy segments of sha256=%s from %s: %s", sha256, peer.name, error)
                     self._skip_until[peer.name] = read_clock() + FAILED_PEER_SKIP_S
@@ -70,13 +71,18 @@ class SegmentFollower:
 
     async def _follow_peer(
         self, peer: Peer, sha256: str, job: IndexJob, is_cancelled: Callable[[], bool], jobs: list[IndexJob]
-    ) -> list[Copy]:
-        """Wait until the peer has segments that this node lacks. Each download's job is added to `jobs`."""
+    ) -> list[Copy] | None:
+        """Wait until the peer has segments that this node lacks. Each download's job is added to `jobs`.
+
+        Return None if this node is the better builder.
+        """
         request = self._sharing.create_request(sha256)
         start_time = building_time = read_clock()
         failed_extent: SegmentExtent | None = None
         while not is_cancelled():
             offer = await peer.call(LIST_SEGMENTS, request, PEER_TIMEOUT_S)
+            if not self._sharing.is_preferred_builder(peer, sha256, offer.is_slow):
+                return None
             if failed_extent in offer.extents:
                 raise UnavailableError("a segment is damaged, or does not fit this node's rows")
             own_extents = self._sharing.list_extents(sha256)

@@ -1,8 +1,9 @@
 """Lets nodes with equal shards build an index's first segment once, and copy its file.
 
-That segment holds nearly all rows of a new version. The last of these nodes builds it. Any node that gets no
-usable copy builds its own, so a failure costs only time. A node that gains shards appends their part of a
-voter's first segment to its own. Measurements are in journal/site-profile.md and journal/replica-copies.md.
+That segment holds nearly all rows of a new version. The last of these nodes whose machine is not slow builds
+it. Any node that gets no usable copy builds its own, so a failure costs only time. A node that gains shards
+appends their part of a voter's first segment to its own. Measurements are in journal/site-profile.md and
+journal/replica-copies.md.
 """
 
 import asyncio
@@ -58,10 +59,13 @@ class SegmentSharing:
     def __init__(self, network: Network, shards: LocalShards, directory: Path, pacer: TaskPacer) -> None:
         self.erased_row_counts: dict[int, int] = {}
         self.is_build_stalled: Callable[[str], bool] = lambda sha256: False
+        self.is_machine_slow: Callable[[], bool] = lambda: False
         self._shards = shards
         self._directory = directory
         self._pacer = pacer
         self._build_counts: Counter[str] = Counter()
+        # The indexes whose running builds began while the machine was slow.
+        self._slow_digests: set[str] = set()
         self._name = network.identity.name
         self._site = network.get_site(network.identity.site)
         network.register(READ_SEGMENT, self._read_chunk)
@@ -69,11 +73,14 @@ class SegmentSharing:
 
     @contextmanager
     def announce_build(self, sha256: str) -> Iterator[None]:
+        if self._is_slow(sha256):
+            self._slow_digests.add(sha256)
         self._build_counts[sha256] += 1
         try:
             yield
         finally:
             self._build_counts -= Counter([sha256])
+            self._slow_digests &= self._build_counts.keys()
 
     def create_request(self, sha256: str) -> SegmentRequest:
         return SegmentRequest(sha256, 0, self._get_generations(self._shards.replicas))
@@ -82,8 +89,20 @@ class SegmentSharing:
         index = self._shards.get_index(sha256)
         return [] if index is None else list(map(describe_segment, index.segment_headers))
 
-    def list_later_equal_peers(self) -> list[Peer]:
-        """Return the nodes whose builds this one may wait for, the last first."""
+    def is_preferred_builder(self, peer: Peer, sha256: str, is_peer_slow: bool) -> bool:
+        """Return whether this node may wait for `peer`. The order is total, so no waits form a cycle."""
+        names = [each.name for each in self._site.peers]
+        if peer.name not in names or self._name not in names:
+            return False
+        own_rank = not self._is_slow(sha256), names.index(self._name)
+        return (not is_peer_slow, names.index(peer.name)) > own_rank
+
+    def _is_slow(self, sha256: str) -> bool:
+        """The value is constant during a build, so that no peer abandons one that is nearly complete."""
+        return sha256 in self._slow_digests if sha256 in self._build_counts else self.is_machine_slow()
+
+    def list_equal_peers(self) -> list[Peer]:
+        """Return the other nodes with this one's shards, the last first."""
         sources = self._list_sources(set(self._shards.replicas), timeout_s=math.inf)
         return [peer for peer, timeout_s in sources if timeout_s]
 
@@ -134,17 +153,13 @@ class SegmentSharing:
         return False
 
     def _list_sources(self, shards: set[int], timeout_s: float) -> list[tuple[Peer, float]]:
-        """Return the peers to ask for `shards`, each with the time to wait for its build.
-
-        This node waits only for the equal nodes after it, so no two nodes wait for each other.
-        """
+        """Return the peers to ask for `shards`, each with the longest time to wait for its build."""
         placement, replicas = self._site.placement, self._shards.replicas
         is_incoming = shards.isdisjoint(replica.shard for replica in self._shards.serving_replicas)
         has_all_rows = shards >= {shard for shard, replica in replicas.items() if replica.rows.row_count}
         voters, equal_nodes = [], []
         for peer in reversed(self._site.peers):
             if peer.name == self._name:
-                timeout_s = 0.0
                 continue
             if is_incoming and all(peer.name in replicas[shard].members for shard in shards):
                 voters.append(peer)
@@ -172,7 +187,8 @@ class SegmentSharing:
             now = read_clock()
             building_time = now if chunk.is_building else building_time
             is_late = now - start_time >= timeout_s or now - building_time > MAX_LAG_S
-            if is_late or request.sha256 not in self._shards.indexes:
+            is_preferred = self.is_preferred_builder(peer, request.sha256, chunk.is_slow)
+            if is_late or not is_preferred or request.sha256 not in self._shards.indexes:
                 return False
             await asyncio.sleep(POLL_INTERVAL_S)
 
@@ -217,7 +233,8 @@ class SegmentSharing:
 
     async def _list_segments(self, caller: Identity, request: SegmentRequest) -> SegmentList:
         self._require_index(request)
-        return SegmentList(self.list_extents(request.sha256), self._is_building(request.sha256))
+        sha256 = request.sha256
+        return SegmentList(self.list_extents(sha256), self._is_building(sha256), self._is_slow(sha256))
 
     async def _read_chunk(self, caller: Identity, request: SegmentRequest) -> SegmentChunk:
         self._require_index(request)
@@ -230,7 +247,7 @@ class SegmentSharing:
         )
         if content and (is_incoming or self._shards.is_active(request.sha256)):
             await self._pace_chunk(len(content), total_bytes)
-        return SegmentChunk(content, is_building, total_bytes)
+        return SegmentChunk(content, is_building, total_bytes, self._is_slow(request.sha256))
 
     async def _pace_chunk(self, byte_count: int, total_bytes: int) -> None:
         await self._pacer.pace_step(round(COPY_WEIGHT * byte_count), byte_count / total_bytes)
