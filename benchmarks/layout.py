@@ -14,7 +14,11 @@ GATEWAYS_PER_SITE = 2
 
 _SHARD_COUNT = 8
 _REPLICA_COUNT = 3
-_SET_CPU_S_PER_QUERY = 0.002
+# A set of replicas pays for messages and audit records, and for a scan (journal/the-400m-proof.md).
+_SET_FIXED_CPU_S_PER_QUERY = 0.00055
+_SCAN_CPU_S_AT_A_MILLION_DOCUMENTS = 0.00075
+# A gateway of a quiet site sends nearly every query in a batch of its own.
+_SHARED_GATEWAY_CPU_S_PER_QUERY = 0.01
 _NODE_BYTES = 300e6
 _NODE_BYTES_PER_DOCUMENT = 1_040
 _BYTES_PER_CORE = 4 * 2**30
@@ -23,9 +27,13 @@ _QUERIES_PER_GATEWAY_PROCESS = 300
 
 
 class Sizing(NamedTuple):
-    """`rate` is the consortium's peak. A site's gateways share its nodes' hosts up to `max_shared_rate`."""
+    """`rate` is the consortium's peak. A site's gateways share its nodes' hosts up to `max_shared_rate`.
+
+    At the default `max_utilization`, two nodes of a set still carry the peak.
+    """
 
     rate: float
+    max_utilization: float = 0.6
     max_node_documents: int = 13_000_000
     max_shared_rate: float = 50
     coordinator_count: int = 3
@@ -58,16 +66,24 @@ def count_node_documents(document_count: int, node_count: int) -> float:
 
 
 def count_nodes(document_count: int, max_node_documents: int) -> int:
-    """Every set of replicas costs each query about the same, so a site gets as few as hold its documents."""
+    """A set's cost grows far slower than its documents, so a site gets as few sets as hold them."""
     for set_count in range(1, _SHARD_COUNT + 1):
         if count_node_documents(document_count, set_count * _REPLICA_COUNT) <= max_node_documents:
             return set_count * _REPLICA_COUNT
     raise BenchmarkError(f"document_count={document_count} exceeds max_node_documents={max_node_documents}")
 
 
-def count_node_cores(node_documents: float, rate: float) -> int:
-    """Two nodes of a set carry the peak."""
-    search_cores = rate * _SET_CPU_S_PER_QUERY / (_REPLICA_COUNT - 1)
+def estimate_set_cpu_seconds(node_documents: float) -> float:
+    """Return the CPU time of one query on a set of replicas, at a rate of thousands per second."""
+    return _SET_FIXED_CPU_S_PER_QUERY + _SCAN_CPU_S_AT_A_MILLION_DOCUMENTS * math.sqrt(node_documents / 1e6)
+
+
+def count_node_cores(node_documents: float, own_rate: float, sizing: Sizing) -> int:
+    """`own_rate` is the part of `sizing.rate` that starts at the node's site."""
+    busy_cores = sizing.rate * estimate_set_cpu_seconds(node_documents)
+    if own_rate <= sizing.max_shared_rate:
+        busy_cores += own_rate * _SHARED_GATEWAY_CPU_S_PER_QUERY
+    search_cores = busy_cores / _REPLICA_COUNT / sizing.max_utilization
     memory_cores = (_NODE_BYTES + _NODE_BYTES_PER_DOCUMENT * node_documents) / _BYTES_PER_CORE
     return math.ceil(max(search_cores, memory_cores, _MIN_CORE_COUNT))
 
@@ -80,17 +96,17 @@ def create_layout(dataset: Dataset, sizing: Sizing) -> Layout:
         machines.extend([machine] * count)
         return range(len(machines) - count, len(machines))
 
-    site_nodes = []
+    site_nodes, own_rates = [], sizing.rate * compute_zipf_weights(dataset.site_count)
     for number, size in enumerate(dataset.site_sizes):
         node_count = sizing.nodes_per_site or count_nodes(size, sizing.max_node_documents)
-        core_count = count_node_cores(count_node_documents(size, node_count), sizing.rate)
+        core_count = count_node_cores(count_node_documents(size, node_count), own_rates[number], sizing)
         site_nodes.append(add_machines(node_count, Machine("node", number, core_count)))
     operator_indexes = add_machines(sizing.coordinator_count, Machine("coordinator", None, _MIN_CORE_COUNT))
     sites = []
-    for number, share in enumerate(compute_zipf_weights(dataset.site_count)):
-        process_count = math.ceil(sizing.rate * share / _QUERIES_PER_GATEWAY_PROCESS)
+    for number, own_rate in enumerate(own_rates):
+        process_count = math.ceil(own_rate / _QUERIES_PER_GATEWAY_PROCESS)
         gateway_indexes = site_nodes[number][-GATEWAYS_PER_SITE:]
-        if sizing.rate * share > sizing.max_shared_rate:
+        if own_rate > sizing.max_shared_rate:
             # The other gateways carry the peak without one.
             gateway_count = math.ceil(process_count / MAX_DEFAULT_PROCESS_COUNT) + GATEWAYS_PER_SITE - 1
             process_count = min(process_count, MAX_DEFAULT_PROCESS_COUNT)

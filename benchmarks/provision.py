@@ -130,6 +130,7 @@ def main() -> None:
     )
     parser.add_argument("--directory", type=Path, help="gets kits, cluster.json and hosts.tsv")
     parser.add_argument("--rate", type=parse_positive, help="peak queries/s; default: the profile's")
+    parser.add_argument("--max-utilization", type=parse_positive, help="of a node's cores at the peak")
     parser.add_argument("--max-node-documents", type=parse_count)
     parser.add_argument("--nodes-per-site", type=parse_count, help="instead of --max-node-documents")
     parser.add_argument("--max-shared-rate", type=parse_positive, help="of a gateway on a node's host")

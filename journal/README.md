@@ -91,6 +91,7 @@ The causes of fixed bugs are in [`bugs/`](bugs/README.md).
 - [The release gate](release-gate.md)
 - [What a moved replica copies](replica-copies.md)
 - [What a replica set costs on separate machines](replica-set-cost.md)
+- [The proof at 400M documents](the-400m-proof.md)
 - [One replica state and one health signal](replica-state-and-health.md)
 - [Barriers need not wait for a replica that has long been down](replication-barriers.md)
 - [Recovery from old disks, and how the shard log is checked](replication-recovery.md)

@@ -4,7 +4,13 @@ import pytest
 
 from benchmarks.cluster import BenchmarkError
 from benchmarks.ground_truth import find_truth_paths, get_truth_path
-from benchmarks.layout import Sizing, create_layout
+from benchmarks.layout import (
+    Sizing,
+    count_node_cores,
+    count_node_documents,
+    create_layout,
+    estimate_set_cpu_seconds,
+)
 from benchmarks.parallel import Part
 from benchmarks.profiles import PROFILES
 from benchmarks.provision import describe_organisations, list_assignments
@@ -27,8 +33,15 @@ def test_large_sites_get_more_nodes_and_busy_sites_gateway_hosts():
 
 def test_every_site_has_two_gateway_hosts_and_the_cores_for_every_query():
     assert {len(set(site.gateway_indexes)) for site in LAYOUT.sites} == {2}
-    assert {machine.core_count for machine in LAYOUT.machines if machine.role == "node"} == {3, 4}
-    assert sum(machine.core_count for machine in LAYOUT.machines) <= 572
+    for site, size in zip(LAYOUT.sites, DATASET.site_sizes, strict=True):
+        set_cores = 3_000 * estimate_set_cpu_seconds(count_node_documents(size, len(site.node_indexes)))
+        assert all(set_cores < 2 * LAYOUT.machines[index].core_count for index in site.node_indexes)
+
+
+def test_cores_follow_the_documents_the_rate_and_the_utilization():
+    assert [count_node_cores(count, 100, Sizing(3_000)) for count in (1e6, 4e6, 9e6, 13e6)] == [3, 4, 5, 6]
+    assert [count_node_cores(9e6, 100, Sizing(rate)) for rate in (100, 2_000, 5_000)] == [3, 4, 8]
+    assert count_node_cores(9e6, 100, Sizing(3_000, max_utilization=0.9)) == 4
 
 
 def test_gateways_of_a_single_site_carry_its_peak_without_one():

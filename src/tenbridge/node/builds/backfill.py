@@ -12,7 +12,6 @@ so on disk, long after the version has been retired.
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Mapping
 from contextlib import suppress
 from functools import partial
 
