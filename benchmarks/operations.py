@@ -149,7 +149,9 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--documents", type=int, default=100_000)
     parser.add_argument("--pretrained", metavar="NAME", help="publish this transformer before loading")
-    parser.add_argument("--requests", metavar="REGEX", help="time only the load and the matching requests")
+    scope = parser.add_mutually_exclusive_group()
+    scope.add_argument("--requests", metavar="REGEX", help="time only the load and the matching requests")
+    scope.add_argument("--no-requests", action="store_true", help="time only the long operations")
     parser.add_argument("--replicas", type=int, default=3, help="and nodes per site")
     arguments = parser.parse_args()
     document_count = arguments.documents
@@ -162,7 +164,8 @@ def main() -> None:
             if arguments.pretrained:
                 activate_pretrained_model(state, arguments.pretrained)
             measure_loading(state, launcher.directory, document_count)
-            print_request_times(state, launcher.directory, document_count, arguments.requests or "")
+            if not arguments.no_requests:
+                print_request_times(state, launcher.directory, document_count, arguments.requests or "")
             if arguments.requests is None:
                 measure_models(state, launcher.directory)
                 measure_maintenance(launcher, state, document_count)
