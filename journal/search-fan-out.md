@@ -78,7 +78,7 @@ A node that returns or joins gets one in 17 of its turns, and all after eight pr
 | Further attempt | Sent | Runs |
 |---|---|---|
 | Shard hedge, by a node | After the round trip, 3 ms and twice the typical service time, and not before twice its own scan's queueing delay and CPU time. If that scan has not reached a queue, after 1 ms. | At once |
-| Backup, by a gateway | With the first request, to a second node of a distant site, unless that node's service time exceeds the round trip | Unless the first node answers, or reports a long scan, within a hedge delay and an audit write. A node without an idle scan thread postpones it while the first node answers other searches. One with an idle thread starts a short search at once if the first node was late in one of its last three. |
+| Backup, by a gateway | With the first request, to a second node of a distant site, unless that node's service time exceeds the round trip | Unless the first node answers, or reports a long scan, within a hedge delay and an audit write. A node without an idle scan thread postpones it while the first node answers other searches. |
 | Site hedge, by a gateway | After the round trip, 6 ms and twice the typical service time, and once the site is twice as late as the batch's median site. Not while its node reports progress, which it does for a scan of over 3 ms that gets half a core. | At once |
 | Failover | After an error, or 300 ms without any message | At once |
 

@@ -9,6 +9,7 @@ import math
 import os
 import struct
 import time
+from collections import Counter
 
 from tenbridge.audit import log
 from tenbridge.fanout import routing
@@ -17,6 +18,7 @@ from tenbridge.gateway.search.scatter import Scatter
 from tenbridge.gateway.search.sites import SiteRoutes
 from tenbridge.node.builds import term_indexing
 from tenbridge.node.search import costs
+from tenbridge.node.search.backups import BackupRequests
 from tenbridge.node.search.router import SiteSearch
 from tenbridge.node.state import backlog
 from tenbridge.web.record_waits import RecordWaits
@@ -26,6 +28,28 @@ def duplicate_requests() -> None:
     """Both nodes of a distant site scan and reply, with no cancellation between them."""
     encode_request = Scatter.encode_request
     Scatter.encode_request = lambda scatter, site, tie: encode_request(scatter, site, None)
+
+
+def start_backups_beside_late_nodes(prompt_count: float = 3) -> None:
+    """After a partner was late, its next backups start at once. journal/second-attempts.md has the figures.
+
+    That gains 1 to 2 ms for 3% to 17% more scans.
+    """
+    hold_backup, start_backup = BackupRequests.hold_backup, BackupRequests._start_backup
+    missing_counts: Counter[tuple[BackupRequests, str]] = Counter()
+
+    def hold_or_start_backup(backups, call, tie, delay_s, start, on_drop) -> None:
+        if missing_counts[backups, tie.partner] > 0 and backups._has_idle_thread():
+            start()
+            start = on_drop = lambda: None
+        missing_counts[backups, tie.partner] -= 1
+        hold_backup(backups, call, tie, delay_s, start, on_drop)
+
+    def record_late_partner(backups, key, partner, *arguments) -> None:
+        missing_counts[backups, partner] = int(prompt_count)
+        start_backup(backups, key, partner, *arguments)
+
+    BackupRequests.hold_backup, BackupRequests._start_backup = hold_or_start_backup, record_late_partner
 
 
 def set_backup_round_trip(round_trip_s: float = math.inf) -> None:

@@ -28,7 +28,7 @@ from benchmarks.stub_sites import ROUND_TRIPS_S
 from tenbridge.config import NodeEntry, SiteEntry
 from tenbridge.fanout.driver import create_peer_target
 from tenbridge.fanout.flat import FlatFanout
-from tenbridge.fanout.routing import BatchCostMeter, Route, create_hedge_policy
+from tenbridge.fanout.routing import REMOTE_COST_EXPONENT, BatchCostMeter, Route, create_hedge_policy
 from tenbridge.gateway.search.batching import BASE_INTERVAL_S, INTERVAL_PER_SITE_S
 from tenbridge.gateway.search.sites import MIN_SITE_HEDGE_DELAY_S
 from tenbridge.node.search import router
@@ -192,7 +192,11 @@ def simulate_site(arguments: argparse.Namespace, site: int) -> tuple[np.ndarray,
             gateway.connect_peer(process, ROUND_TRIPS_S[(origin - site) % len(ROUND_TRIPS_S)])
         policy = create_hedge_policy(CostClass.SHORT, 2, MIN_SITE_HEDGE_DELAY_S)
         gateways.append(
-            (gateway, Route(list(map(create_peer_target, gateway.site.peers)), policy), BatchCostMeter())
+            (
+                gateway,
+                Route(list(map(create_peer_target, gateway.site.peers)), policy),
+                BatchCostMeter(REMOTE_COST_EXPONENT),
+            )
         )
     waits_s = np.full(len(batches), math.inf)
 

@@ -3,7 +3,15 @@ from dataclasses import dataclass
 
 import pytest
 
-from tenbridge.fanout.routing import HEDGE_BUDGET_RATIO, MAX_RETURN_BACKOFF, HedgePolicy, Route, Target
+from tenbridge.fanout.routing import (
+    HEDGE_BUDGET_RATIO,
+    MAX_RETURN_BACKOFF,
+    REMOTE_COST_EXPONENT,
+    BatchCostMeter,
+    HedgePolicy,
+    Route,
+    Target,
+)
 from tenbridge.fanout.state import AttemptKind, Fanout, Subrequest
 
 START = 100.0
@@ -257,3 +265,9 @@ def test_preferred_node_is_skipped_only_if_its_attempt_would_be_hedged(service_t
     route = Route(targets, HedgePolicy(2, 0.01, 0.3, 256), preferred_target=targets[0])
     route.service_time_s, targets[0].service_time_s = 0.002, service_time_s
     assert route.select_target(START).name == expected_name
+
+
+def test_remote_cost_grows_more_slowly_than_the_hit_count():
+    meter = BatchCostMeter(REMOTE_COST_EXPONENT)
+    costs = [meter.compute_relative_cost(hit_count) for hit_count in (10, 10, 100, 1)]
+    assert costs == [1, 1, pytest.approx(2.6, abs=0.1), 1]

@@ -17,6 +17,8 @@ SLOW_FACTOR = 1.25
 MIN_SLOW_DELAY_S = 0.001
 # Each request earns this share of a hedge.
 HEDGE_BUDGET_RATIO = 0.25
+# Ten times the hits take a remote node about three times as long: messages and audit writes cost the same.
+REMOTE_COST_EXPONENT = 0.5
 # A node that has returned is skipped this many times after each request, until it has proved its speed.
 MAX_RETURN_BACKOFF = 16
 _ROUTE_SMOOTHING = 0.05
@@ -213,13 +215,17 @@ class Route:
 
 
 class BatchCostMeter:
-    """Relates a batch to the recent ones, so that a large batch is not taken for a stalled one."""
+    """Relates a batch to the recent ones, so that a large batch is not taken for a stalled one.
 
-    def __init__(self) -> None:
+    The latency is taken to grow with the size to the power of `exponent`.
+    """
+
+    def __init__(self, exponent: float = 1.0) -> None:
+        self._exponent = exponent
         self._typical_hit_count = 0.0
 
     def compute_relative_cost(self, hit_count: int) -> float:
         """Return at least 1, because part of every request's latency is independent of its size."""
         typical_count = self._typical_hit_count or hit_count
         self._typical_hit_count = typical_count + _ROUTE_SMOOTHING * (hit_count - typical_count)
-        return max(hit_count / max(self._typical_hit_count, 1), 1.0)
+        return math.pow(max(hit_count / max(self._typical_hit_count, 1), 1.0), self._exponent)

@@ -10,7 +10,12 @@ from tenbridge.clock import read_clock
 from tenbridge.config import Consortium
 from tenbridge.errors import CorruptionError
 from tenbridge.fanout.driver import FanoutDriver, create_shard_routes
-from tenbridge.fanout.routing import MIN_SHARD_HEDGE_DELAY_S, BatchCostMeter, create_hedge_policy
+from tenbridge.fanout.routing import (
+    MIN_SHARD_HEDGE_DELAY_S,
+    REMOTE_COST_EXPONENT,
+    BatchCostMeter,
+    create_hedge_policy,
+)
 from tenbridge.fanout.state import Attempt, Subrequest
 from tenbridge.gateway.search.outcome import Outcome
 from tenbridge.gateway.search.scatter import Scatter
@@ -42,7 +47,7 @@ class DocumentFetcher:
 
         update_routes()
         site.watch_placement(update_routes)
-        self._cost_meter = BatchCostMeter()
+        self._cost_meter = BatchCostMeter(REMOTE_COST_EXPONENT)
 
     def start_fetch(self, outcome: Outcome, deadline: float) -> "tuple[set[int], DocumentFetch | None]":
         """Return the indexes of the queries with own hits, and the fetch that adds their documents."""

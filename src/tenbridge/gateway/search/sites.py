@@ -10,6 +10,7 @@ from tenbridge.config import Consortium
 from tenbridge.fanout.driver import create_peer_target
 from tenbridge.fanout.routing import (
     MIN_SHARD_HEDGE_DELAY_S,
+    REMOTE_COST_EXPONENT,
     BatchCostMeter,
     Route,
     Target,
@@ -36,7 +37,7 @@ class SiteRoutes:
         self.network = network
         self.policy = create_hedge_policy(cost_class, consortium.settings.max_hedges, MIN_SITE_HEDGE_DELAY_S)
         self.max_shard_count = max(site.shard_count for site in consortium.sites)
-        self.cost_meter = BatchCostMeter()
+        self.cost_meter = BatchCostMeter(REMOTE_COST_EXPONENT)
         # The latest times at which each site left a search unanswered for long, and was seen serving one.
         self.overdue_times: dict[str, float] = {}
         self.responsive_times: dict[str, float] = {}

@@ -121,15 +121,13 @@ class SearchService:
             )
         if request.record is not None:
             self._control.offer_record(request.record)
-        routes = self._routes[cost_class := batch.classify_cost()]
+        routes = self._routes[batch.classify_cost()]
         if request.tie is not None and request.tie.is_backup:
             start = partial(self._search_site, call, request, routes)
             on_drop = partial(self._record_dropped_request, call, request)
             # The partner cancels the backup with its reply, which waits for an audit record.
             delay_s = routes.estimate_hedge_time(batch) + self._audit.estimate_flush_time(request.is_urgent)
-            self._backups.hold_backup(
-                call, request.tie, delay_s, start, on_drop, cost_class is CostClass.SHORT
-            )
+            self._backups.hold_backup(call, request.tie, delay_s, start, on_drop)
         else:
             self._search_site(call, request, routes)
 
