@@ -23,7 +23,7 @@ from tenbridge.gateway.search import document_fetch
 from tenbridge.gateway.search.coverage import count_required_sites
 from tenbridge.gateway.search.engine import SearchEngine
 from tenbridge.gateway.search.metrics import SearchMetrics
-from tenbridge.gateway.search.queries import Scope
+from tenbridge.gateway.search.queries import Query, Scope
 from tenbridge.gateway.search.responses import ResponseBudget
 from tenbridge.gateway.search.versions import VersionTracker
 from tenbridge.index.hits import NO_HITS
@@ -613,3 +613,13 @@ def test_reported_coverage_fraction_meets_a_minimum_of_that_value():
         record, counts = create_record(1, site_count, required=1), list(range(1, site_count + 1))
         scopes = [Scope(SearchOptions(), None, count / site_count) for count in counts]
         assert [count_required_sites(record, scope, 0) for scope in scopes] == counts
+
+
+@pytest.mark.parametrize(
+    ("timeout_ms", "expected_margin_ms", "defers_documents"),
+    [(100, 15, False), (500, 50, False), (1000, 50, True)],
+)
+def test_only_a_short_timeout_leaves_less_time_to_respond(timeout_ms, expected_margin_ms, defers_documents):
+    query = Query(SearchRequest("q", timeout_ms=timeout_ms), None, 0.0)
+    assert timeout_ms - 1000 * query.deadline == pytest.approx(expected_margin_ms)
+    assert query.scope.options.defers_documents == defers_documents

@@ -25,10 +25,12 @@ from tenbridge.terms.text import find_identifiers
 
 DEFAULT_TIMEOUT_MS = 1_000
 DEFAULT_EXACT_TIMEOUT_MS = 60_000
-# A partial answer must reach the client before its deadline, so the fan-out ends this much earlier.
-DEADLINE_MARGIN_FRACTION = 0.05
+# A partial answer must reach the client before its deadline, so the fan-out ends this much earlier. The time
+# to respond does not depend on the timeout, so only a short timeout gets less than the whole margin.
+DEADLINE_MARGIN_FRACTION = 0.15
 MAX_DEADLINE_MARGIN_S = 0.05
-# The part of that margin in which documents may be fetched. With a smaller margin, they come with the scan.
+# The part of that margin in which documents may be fetched. With a shorter timeout than the default, they
+# come with the scan.
 FETCH_MARGIN_S = 0.035
 # A transformer reads all of a query, so a longer one would delay the others of its batch.
 MAX_BATCHED_QUERY_CHARACTERS = 2_048
@@ -114,7 +116,7 @@ class Query:
             selection = selection or Selection()
             is_bulk = len(selection.names) + len(request.cursor or "") > MAX_SMALL_HASH_BYTES
             options = SearchOptions(request.exact, selection, is_bulk)
-        elif margin_s == MAX_DEADLINE_MARGIN_S:
+        elif timeout_s >= DEFAULT_TIMEOUT_MS / 1000:
             options = replace(options, defers_documents=True)
         self.scope = Scope(options, read_site_filter(request), request.min_coverage, request.ranking)
         self.identifiers = find_identifiers(request.query)
