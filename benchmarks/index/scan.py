@@ -139,6 +139,8 @@ def measure_builds(options: argparse.Namespace) -> None:
                 build.call_method("set_omission", False)
             if options.weight is not None:
                 build.call_method("set_weight", options.weight)
+            if options.instruction_set:
+                build.call_method("set_instruction_set", options.instruction_set)
             build.call_method("time_searches", generate_mix(description, 20, options.seed + 2_000))
             sizes, seconds = build.call_method("measure_bytes"), build.read_build_seconds()
             print(
@@ -174,6 +176,9 @@ def main() -> None:
     measure.add_argument("--other-queries", type=int, default=50, help="of each other kind")
     measure.add_argument("--repeats", type=int, default=3)
     measure.add_argument("--weight", type=float, help="replaces the model's lexical weight")
+    measure.add_argument(
+        "--instruction-set", choices=("avx512", "avx2", "portable"), help="default: the best"
+    )
     measure.add_argument("--all-terms", action="store_true", help="no build omits frequent terms")
     measure.add_argument("--seed", type=int, default=2, help="of the queries")
     options = parser.parse_args()

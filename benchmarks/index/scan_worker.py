@@ -18,6 +18,7 @@ import numpy as np
 from benchmarks.index.scan_queries import Search
 from benchmarks.index.scan_site import build_segments, build_terms, link_files, open_vector_index
 from benchmarks.index.sites import SHARD_COUNT, create_snapshot, parse_vector_index, select_scores
+from tenbridge._native.scan import select_instruction_set
 from tenbridge.encoder.lexical import LexicalModel
 from tenbridge.encoder.loading import load_encoder
 from tenbridge.index.hits import select_hits
@@ -58,6 +59,9 @@ class OpenSite:
 
     def set_weight(self, weight: float) -> None:
         self.lexical = dataclasses.replace(self.lexical, weight=weight)
+
+    def set_instruction_set(self, name: str) -> None:
+        select_instruction_set(name)
 
     def measure_bytes(self) -> dict[str, float]:
         """Per row: the mapped files, and the private memory, which includes dense segments and ids."""

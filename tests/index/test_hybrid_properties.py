@@ -263,3 +263,58 @@ def test_no_damaged_block_changes_a_search_of_many_chunks(tmp_path, create_damag
         overwrite_bytes(segment.path, offset, original)
     assert error_count
     assert [scan.search(vectors[0].data, (10,), each) for each in searches] == expected_blocks
+
+
+@pytest.fixture(scope="module")
+def frequent_word_site(tmp_path_factory):
+    """Return the scan, vectors, texts and term segment of rows that have three frequent words.
+
+    Few rows repeat a word, except in one run, which a sample from the start of a chunk does not predict.
+    """
+    random, row_count = np.random.default_rng(10), 70_000
+    texts = np.array(["x " * length for length in random.integers(5, 60, row_count)], object)
+    for word, share in {"alpha": 0.3, "beta": 0.97, "gamma": 0.05, "rare": 1e-3}.items():
+        counts = (random.random(row_count) < share) * random.geometric(0.9, row_count)
+        texts += np.array([f"{word} " * count for count in counts], object)
+    texts[45_000:60_000] = "alpha alpha alpha beta beta"
+    directory, vectors = tmp_path_factory.mktemp("site"), create_vectors(row_count, DIMENSION, 10)
+    index = VersionIndex(directory / "index", DIMENSION, [0], 0.95)
+    index.append_vectors(0, 0, vectors.astype(np.float16))
+    snapshot = create_snapshot(0, np.ones(row_count, bool))
+    segment = save_segments(directory, [index_texts(texts, 0, row_count)], snapshot, lambda: None)
+    scan = index.prepare_scan({0: snapshot}, True)._replace(
+        seconds_per_query=1e3, exact_seconds_per_query=1e3
+    )
+    return scan, vectors, texts.tolist(), segment
+
+
+@pytest.mark.parametrize("query", ["alpha", "beta", "alpha rare", "alpha beta", "alpha beta gamma rare"])
+def test_clipped_lists_find_the_best_rows(frequent_word_site, instruction_set, query):
+    scan, vectors, texts, segment = frequent_word_site
+    model = LexicalModel(32)
+    lexical = LexicalSearch(((segment.scored_postings,),), (model.parse_query(query).content,), (10,))
+    lexical_scores = model.score_texts([query], texts)[0]
+    for vector, limit in itertools.product(vectors[:3], (1, 10, 200)):
+        (hits,) = select_detailed_hits([scan.search(vector.data, (limit,), lexical)], (limit,))
+        expected_scores = np.sort(lexical_scores + vectors @ vector)[::-1][:limit]
+        assert [hit[2] for hit in hits] == pytest.approx(expected_scores, abs=5e-3)
+
+
+@pytest.mark.parametrize("damage", [b"\0", b"\x07", b"\xff"])
+def test_no_damaged_block_changes_a_search_of_clipped_lists(frequent_word_site, damage):
+    scan, vectors, _, segment = frequent_word_site
+    lexical = LexicalSearch(
+        ((segment.scored_postings,),), (LexicalModel(32).parse_query("gamma").content,), (10,)
+    )
+    expected_block = scan.search(vectors[0].data, (10,), lexical)
+    content, error_count = segment.path.read_bytes(), 0
+    for offset in range(0, len(content), 256):
+        original = content[offset : offset + 256]
+        overwrite_bytes(segment.path, offset, damage * len(original))
+        try:
+            assert scan.search(vectors[0].data, (10,), lexical) == expected_block
+        except UnavailableError:
+            error_count += 1
+        finally:
+            overwrite_bytes(segment.path, offset, original)
+    assert error_count >= 10

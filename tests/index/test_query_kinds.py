@@ -95,7 +95,8 @@ def test_segment_of_the_first_format_is_searched_until_it_is_built_again(tmp_pat
     path.unlink()
     with path.open("wb") as file, monkeypatch.context() as patch:
         patch.setattr("tenbridge.index.segment._FORMAT_VERSION", 1)
-        write_segment(file, replace(segment.header, effort=(0.06, 0.7, 1, 1, *group_limits)), segment.arrays)
+        header = replace(segment.header, effort=(0.06, 0.7, 1, 1, *group_limits), sketch_counts={})
+        write_segment(file, header, segment.arrays[:5])
     node.reopen_index()
     assert node.uses_segments()
     for create_queries in (create_common_vectors, create_absent_topic_vectors):

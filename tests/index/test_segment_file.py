@@ -67,8 +67,8 @@ def test_unbounded_mean_is_refused(node, component):
         create_segment(segment.header, arrays)
 
 
-def test_index_needs_at_most_320_bytes_per_document(tmp_path):
+def test_index_needs_at_most_352_bytes_per_document(tmp_path):
     node = IndexedShards(tmp_path, 128, shards=range(8))
     node.add_vectors(create_vectors(8 * 2048, 128, 1))
     node.run_jobs()
-    assert np.sum([path.stat().st_size for path in tmp_path.iterdir()]) / (8 * 2048) <= 320
+    assert np.sum([path.stat().st_size for path in tmp_path.iterdir()]) / (8 * 2048) <= 352

@@ -31,9 +31,14 @@ class SegmentView:
         offsets: NDArray[np.uint32],
         blocks: NDArray[np.uint8],
         rows: NDArray[np.uint32],
+        sketches: NDArray[np.uint8] = ...,
+        sketch_counts: dict[int, int] = ...,
         /,
     ) -> None:
-        """`stops` maps each shard, in the order of the lists, to the end of the rows covered."""
+        """`stops` maps each shard, in the order of the lists, to the end of the rows covered.
+
+        In that order, `sketches` has those of each shard's last `sketch_counts[shard]` rows.
+        """
 
 def search(
     shards: tuple[ShardView, ...],
@@ -123,6 +128,9 @@ def write_postings(
     /,
 ) -> None:
     """Write each vector's two postings at the cursors of its lists, and advance the cursors."""
+
+def encode_sketches(dimension: int, vectors: NDArray[np.float16], /) -> bytes:
+    """Return the sketch of each vector (`scan_source/sketches.h`)."""
 
 def compute_checksums(vectors: NDArray[np.float16], row_size: int, rows: NDArray[np.int64] | int, /) -> bytes:
     """Return one non-zero uint32 per `row_size` bytes. An int for `rows` is the first of consecutive rows."""

@@ -56,7 +56,8 @@ _EXHAUSTIVE = Effort(log_list_count=1e6, error_margin=1e6)
 
 # Approximate costs with cold caches and in small batches, in seconds per vector component.
 SECONDS_PER_EXACT_COMPONENT = 1e-10
-_SECONDS_PER_RERANKED_COMPONENT = 8e-10
+# Includes the sketches that exclude the other candidates.
+_SECONDS_PER_RERANKED_COMPONENT = 1.6e-9
 _SECONDS_PER_SCANNED_COMPONENT = 1.2e-11
 _SECONDS_PER_CENTROID_COMPONENT = 1e-11
 

@@ -29,6 +29,7 @@ from tenbridge.index.segment import (
     create_segment,
     write_segment,
 )
+from tenbridge.index.sketches import build_sketches
 
 _CHUNK_ROWS = 1 << 16
 _LISTS_PER_VECTOR = 2
@@ -148,17 +149,20 @@ def _build_segment(
         codebook = train_codebook(documents, list_count, random)
     all_lists = assign(codebook, _LISTS_PER_VECTOR, shards).lists
     assignments = np.split(all_lists, np.cumsum([len(shard.rows) for shard in shards[:-1]], dtype=np.intp))
-    arrays = _build_lists(shards, assignments, codebook)
+    stops = {item.shard: item.stop for item in job.ranges}
+    sketches, sketch_counts = build_sketches(shards, stops, job.dimension)
+    arrays = _build_lists(shards, assignments, codebook)._replace(sketches=sketches)
 
     def create_header(calibration: Calibration) -> SegmentHeader:
         return SegmentHeader(
             dimension=job.dimension,
             starts={item.shard: item.start for item in job.ranges},
-            stops={item.shard: item.stop for item in job.ranges},
+            stops=stops,
             stored_counts={shard.shard: len(shard.rows) for shard in shards},
             effort=calibration.effort,
             search_seconds=calibration.search_seconds,
             dead_counts={item.shard: item.dead_count for item in job.ranges},
+            sketch_counts=sketch_counts,
         )
 
     def create_view(effort: Effort) -> scan.SegmentView:

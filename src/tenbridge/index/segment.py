@@ -1,6 +1,6 @@
 """Immutable inverted lists over one row range of each of a node's shards, and their file format.
 
-A file holds a CRC-32 of the rest, the header's length, the msgpack header, and five aligned arrays.
+A file holds a CRC-32 of the rest, the header's length, the msgpack header, and six aligned arrays.
 """
 
 import math
@@ -52,6 +52,8 @@ class SegmentHeader(msgspec.Struct, frozen=True):
     is_outdated: bool = False
     # Each whole shard's dead rows when the build was planned.
     dead_counts: dict[int, int] = {}
+    # Each shard's rows before its stop that have a sketch. Format 1 has none.
+    sketch_counts: dict[int, int] = {}
 
 
 class SegmentArrays(NamedTuple):
@@ -60,6 +62,7 @@ class SegmentArrays(NamedTuple):
     offsets: NDArray[np.uint32]
     blocks: NDArray[np.uint8]
     rows: NDArray[np.uint32]
+    sketches: NDArray[np.uint8] = np.zeros(0, np.uint8)
 
 
 @dataclass(frozen=True, slots=True)
@@ -74,18 +77,21 @@ def get_segment_path(directory: Path, level: int) -> Path:
 
 
 def create_segment(header: SegmentHeader, arrays: SegmentArrays) -> Segment:
-    view = scan.SegmentView(header.dimension, header.stops, header.effort, *arrays)
+    view = scan.SegmentView(header.dimension, header.stops, header.effort, *arrays, header.sketch_counts)
     return Segment(header, arrays, view)
 
 
 def write_segment(file: BinaryIO, header: SegmentHeader, arrays: SegmentArrays) -> None:
     encoded_header = msgspec.msgpack.encode((_FORMAT_VERSION, header, [array.nbytes for array in arrays]))
-    content = bytearray(_PREFIX.pack(0, len(encoded_header)) + encoded_header)
+    parts: list[bytes | memoryview] = [_PREFIX.pack(0, len(encoded_header))[_CHECKSUM_BYTES:], encoded_header]
+    size, checksum = _PREFIX.size + len(encoded_header), 0
     for array in arrays:
-        content += bytes(-len(content) % _ALIGNMENT)
-        content += array.data
-    _PREFIX.pack_into(content, 0, zlib.crc32(memoryview(content)[_CHECKSUM_BYTES:]), len(encoded_header))
-    write_incrementally(file, content)
+        parts += bytes(-size % _ALIGNMENT), array.reshape(-1).view(np.uint8).data
+        size += -size % _ALIGNMENT + array.nbytes
+    for part in parts:
+        checksum = zlib.crc32(part, checksum)
+    for part in (checksum.to_bytes(_CHECKSUM_BYTES, "little"), *parts):
+        write_incrementally(file, part)
     file.flush()
     os.fsync(file.fileno())
 
@@ -108,9 +114,9 @@ def open_segment(path: Path) -> Segment:
             offset += -offset % _ALIGNMENT
             parts.append(content[offset : offset + size])
             offset += size
-        mean, codebook, offsets, blocks, rows = parts
+        mean, codebook, offsets, blocks, rows, *sketches = parts
         arrays = SegmentArrays(
-            mean.view(np.float32), codebook, offsets.view(np.uint32), blocks, rows.view(np.uint32)
+            mean.view(np.float32), codebook, offsets.view(np.uint32), blocks, rows.view(np.uint32), *sketches
         )
         if version == 1:
             fields |= _convert_first_format(fields, arrays)
@@ -120,7 +126,7 @@ def open_segment(path: Path) -> Segment:
 
 
 def _convert_first_format(fields: dict[str, Any], arrays: SegmentArrays) -> dict[str, Any]:
-    """Return the changed header fields. The arrays of both formats are equal."""
+    """Return the changed header fields. The arrays need no conversion."""
     _, error_margin, score_ratio, spread, *_ = fields["effort"]
     seconds, typical_ratio = _FORMAT_1_COST_FACTOR * fields["search_seconds"], max(score_ratio * spread, 1e-3)
     posting_share = seconds / (

@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 
 from tenbridge.index.codebook import LANE_COUNT
 from tenbridge.index.segment import Segment, open_segment, write_segment
+from tenbridge.index.sketches import select_sketches
 
 # Each step holds the GIL for about a millisecond. A multiple of LANE_COUNT.
 _STEP_POSTINGS = 1 << 14
@@ -38,22 +39,23 @@ def open_segment_for_shards(
         starts=select_shards(header.starts, indexed_row_counts),
         stops=select_shards(header.stops, indexed_row_counts),
         stored_counts=stored_counts,
+        sketch_counts={shard: count for shard, count in header.sketch_counts.items() if shard in kept_shards},
         is_outdated=header.is_outdated or sum(stored_counts.values()) < sum(header.stored_counts.values()),
     )
     offsets, positions = _select_postings(segment, shards, kept_shards)
     arrays = segment.arrays
     blocks = _gather_blocks(arrays.blocks, len(arrays.rows), positions)
+    sketches = select_sketches(arrays.sketches, segment.header.sketch_counts, kept_shards)
+    arrays = arrays._replace(offsets=offsets, blocks=blocks, rows=arrays.rows[positions], sketches=sketches)
     temporary_path = path.with_name(f"{path.name}.tmp")
     try:
         temporary_path.touch(0o600)
         with temporary_path.open("wb") as file:
-            write_segment(
-                file, header, arrays._replace(offsets=offsets, blocks=blocks, rows=arrays.rows[positions])
-            )
+            write_segment(file, header, arrays)
         temporary_path.replace(path)
     finally:
         temporary_path.unlink(missing_ok=True)
-    del segment, arrays, blocks
+    del segment, arrays, blocks, sketches
     return open_segment(path)
 
 

@@ -65,3 +65,22 @@ PyObject *bind_write_postings(PyObject *Py_UNUSED(module), PyObject *arguments) 
     release_buffers(buffers, Py_ARRAY_LENGTH(buffers));
     return is_valid ? Py_NewRef(Py_None) : NULL;
 }
+
+PyObject *bind_encode_sketches(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    Py_buffer vectors;
+    Py_ssize_t dimension;
+    if (!PyArg_ParseTuple(arguments, "ny*", &dimension, &vectors)) return NULL;
+    PyObject *result = NULL;
+    size_t count = check_dimension(dimension) ? vectors.len / sizeof(Float16) / dimension : 0;
+    if (!PyErr_Occurred() && check_array("vectors", &vectors, count * dimension, sizeof(Float16)))
+        result = PyBytes_FromStringAndSize(NULL, count * compute_sketch_size(dimension));
+    if (result) {
+        uint8_t *sketches = (uint8_t *)PyBytes_AS_STRING(result);
+        PyThreadState *thread = PyEval_SaveThread();
+        for (size_t i = 0; i < count; i++)
+            encode_sketch((const Float16 *)vectors.buf + i * dimension, dimension, sketches + i * compute_sketch_size(dimension));
+        PyEval_RestoreThread(thread);
+    }
+    PyBuffer_Release(&vectors);
+    return result;
+}

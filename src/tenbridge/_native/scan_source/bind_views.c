@@ -41,6 +41,24 @@ static bool parse_shard_stops(PyObject *stops, Segment *segment) {
     return !PyErr_Occurred();
 }
 
+/* A shard that is not in `counts` has no sketches. */
+static bool parse_sketches(PyObject *counts, const Py_buffer *sketches, Segment *segment) {
+    size_t offset = 0;
+    for (size_t i = 0; i < segment->shard_count; i++) {
+        PyObject *number = PyLong_FromUnsignedLong(segment->shard_numbers[i]);
+        PyObject *item = number && counts ? PyDict_GetItemWithError(counts, number) : NULL;
+        Py_XDECREF(number);
+        size_t count = item ? PyLong_AsSize_t(item) : 0, stop = segment->stops[i];
+        if (PyErr_Occurred() || !REQUIRE(count <= stop, "sketch_count=%zu exceeds stop=%zu", count, stop)) return false;
+        size_t size = count * compute_sketch_size(segment->dimension);
+        if (!REQUIRE(offset + size <= (size_t)sketches->len, "sketches has size=%zd, too few for sketch_counts", sketches->len))
+            return false;
+        if (count) segment->sketch_ranges[i] = (SketchRange){stop - count, stop, (const uint8_t *)sketches->buf + offset};
+        offset += size;
+    }
+    return check_array("sketches", sketches, offset, 1);
+}
+
 static bool check_offsets(const Py_buffer *buffer, size_t count, size_t posting_count) {
     if (!check_array("offsets", buffer, count, sizeof(uint32_t))) return false;
     const uint32_t *offsets = buffer->buf;
@@ -51,15 +69,15 @@ static bool check_offsets(const Py_buffer *buffer, size_t count, size_t posting_
 
 static bool initialize_segment_view(SegmentView *view, PyObject *arguments) {
     Py_buffer *codebook = view->buffers, *offsets = codebook + 1, *blocks = codebook + 2,
-              *rows = codebook + 3, *mean = codebook + 4;
+              *rows = codebook + 3, *mean = codebook + 4, *sketches = codebook + 5;
     Segment *segment = &view->segment;
     Effort *effort = &segment->effort;
     Py_ssize_t dimension;
-    PyObject *stops;
-    if (!PyArg_ParseTuple(arguments, "nO!(ffffIf)y*y*y*y*y*", &dimension, &PyDict_Type, &stops,
+    PyObject *stops, *sketch_counts = NULL;
+    if (!PyArg_ParseTuple(arguments, "nO!(ffffIf)y*y*y*y*y*|y*O!", &dimension, &PyDict_Type, &stops,
                           &effort->log_list_count, &effort->threshold_exponent, &effort->reference_exponent,
                           &effort->max_score_ratio, &effort->reference_rank, &effort->error_margin, mean,
-                          codebook, offsets, blocks, rows) ||
+                          codebook, offsets, blocks, rows, sketches, &PyDict_Type, &sketch_counts) ||
         !check_dimension(dimension) || !parse_shard_stops(stops, segment) ||
         !check_components("mean", mean, dimension))
         return false;
@@ -70,7 +88,8 @@ static bool initialize_segment_view(SegmentView *view, PyObject *arguments) {
     segment->offsets = offsets->buf;
     segment->blocks = blocks->buf;
     segment->rows = rows->buf;
-    if (!check_list_count(segment->list_count) || !check_postings(blocks, rows, dimension) ||
+    if (!parse_sketches(sketch_counts, sketches, segment) || !check_list_count(segment->list_count) ||
+        !check_postings(blocks, rows, dimension) ||
         !check_offsets(offsets, segment->list_count * segment->shard_count + 1, rows->len / sizeof(uint32_t)))
         return false;
     segment->mean_scores = PyMem_New(int16_t, segment->list_count);

@@ -21,7 +21,7 @@ typedef struct {
 typedef struct {
     PyObject_HEAD
     Segment segment;
-    Py_buffer buffers[5];
+    Py_buffer buffers[6];
 } SegmentView;
 
 /* A `LexicalSearch` of index/hybrid.py. Start zeroed, and free both arrays with PyMem_Free. */
@@ -41,6 +41,7 @@ extern PyTypeObject shard_view_type, segment_view_type, scan_pool_type, scan_tas
 PyObject *bind_search(PyObject *module, PyObject *arguments);
 PyObject *bind_assign_lists(PyObject *module, PyObject *arguments);
 PyObject *bind_write_postings(PyObject *module, PyObject *arguments);
+PyObject *bind_encode_sketches(PyObject *module, PyObject *arguments);
 PyObject *bind_compute_checksums(PyObject *module, PyObject *arguments);
 PyObject *bind_compute_block_checksums(PyObject *module, PyObject *arguments);
 PyObject *bind_add_guard(PyObject *module, PyObject *arguments);

@@ -8,6 +8,8 @@ typedef struct {
     uint32_t value, row, part;
     uint32_t next; /* In a bucket's chain: the next candidate's index plus 1, or 0. */
     uint16_t pending_terms;
+    bool is_dequeued;
+    float dense_bound; /* From its sketch. */
 } Candidate;
 
 typedef struct {
@@ -16,32 +18,107 @@ typedef struct {
     float dense_scores[GROUP_SIZE];
 } Group;
 
-static inline int find_min_bucket(const CandidateQueue *queue, float dense_score) {
-    return find_min_score(queue->terms, queue->ranking, dense_score) >> BUCKET_SHIFT;
+static inline int find_bucket(const CandidateQueue *queue, float score) {
+    return clamp_value(score * queue->buckets_per_unit, 0, SCORE_BUCKET_COUNT - 1);
 }
 
-void clear_queue(CandidateQueue *queue) {
+static inline float bound_score(const CandidateQueue *queue, uint32_t value, float sketch_bound) {
+    return select_minimum(sketch_bound, queue->dense_bound) + (int32_t)(value >> SCORE_SHIFT) * queue->terms->score_step;
+}
+
+/* The lowest result of `bound_score` for a row that can enter the ranking. */
+static inline float find_min_bound(const CandidateQueue *queue) {
+    return queue->ranking->threshold - compute_rounding_error(queue->ranking, queue->dense_bound);
+}
+
+static void clear_buckets(CandidateQueue *queue) {
     memset(queue->heads, 0, sizeof queue->heads), memset(queue->sizes, 0, sizeof queue->sizes);
-    queue->buffer.size = 0, queue->top_bucket = -1;
+    float max_score = select_maximum(queue->dense_bound, 0) + queue->terms->max_score * queue->terms->score_step;
+    queue->top_bucket = -1, queue->buckets_per_unit = SCORE_BUCKET_COUNT / select_maximum(max_score, 1e-6f);
+}
+
+void clear_queue(CandidateQueue *queue) { queue->buffer.size = 0, clear_buckets(queue); }
+
+/* The buffer must have room for it. */
+static inline void push_candidate(CandidateQueue *queue, Candidate candidate) {
+    int bucket = find_bucket(queue, bound_score(queue, candidate.value, candidate.dense_bound));
+    candidate.next = queue->heads[bucket];
+    *(Candidate *)(queue->buffer.data + queue->buffer.size) = candidate, queue->buffer.size += sizeof candidate;
+    queue->heads[bucket] = queue->buffer.size / sizeof candidate, queue->sizes[bucket]++;
+    queue->top_bucket = bucket > queue->top_bucket ? bucket : queue->top_bucket;
+}
+
+void set_dense_bound(CandidateQueue *queue, float dense_bound) {
+    size_t count = queue->buffer.size / sizeof(Candidate);
+    queue->dense_bound = dense_bound;
+    clear_queue(queue);
+    for (size_t i = 0; i < count; i++) {
+        Candidate candidate = ((const Candidate *)queue->buffer.data)[i];
+        if (!candidate.is_dequeued) push_candidate(queue, candidate);
+    }
+}
+
+static inline bool check_liveness(CandidateQueue *queue, const TermPart *part, uint32_t row) {
+    bool is_row_live = is_live(part->shard, part->scored.footer.start + row);
+    queue->checked_count++, queue->live_count += is_row_live;
+    return is_row_live;
+}
+
+void remove_dead_matches(CandidateQueue *queue, RowChunk *chunk) {
+    size_t count = 0;
+    for (size_t i = 0; i < chunk->match_count; i++) {
+        Match match = chunk->matches[i];
+        chunk->matches[count] = match, count += check_liveness(queue, chunk->part, match.row);
+    }
+    chunk->match_count = count;
+}
+
+/* Outputs the sketches' bounds of up to SKETCH_BATCH_SIZE matches from `first` on, and returns their count. */
+static size_t bound_matches(const CandidateQueue *queue, const RowChunk *chunk, size_t first, float *bounds) {
+    const uint8_t *sketches[SKETCH_BATCH_SIZE];
+    size_t count = chunk->match_count - first < SKETCH_BATCH_SIZE ? chunk->match_count - first : SKETCH_BATCH_SIZE;
+    const SketchRange *end = queue->sketch_ranges + queue->sketch_range_count;
+    for (size_t i = 0; i < count; i++) {
+        uint32_t row = chunk->part->scored.footer.start + chunk->matches[first + i].row;
+        sketches[i] = NULL;
+        for (const SketchRange *range = queue->sketch_ranges; range < end && !sketches[i]; range++)
+            sketches[i] = find_sketch(range, row, queue->sketch_query.sketch_size);
+    }
+    bound_inner_products(&queue->sketch_query, sketches, count, queue->sketch_margin, bounds);
+    return count;
+}
+
+void filter_matches(const CandidateQueue *queue, RowChunk *chunk) {
+    float bounds[SKETCH_BATCH_SIZE], min_bound = find_min_bound(queue);
+    Match *output = chunk->matches;
+    for (size_t first = 0; first < chunk->match_count; first += SKETCH_BATCH_SIZE)
+        for (size_t i = 0, count = bound_matches(queue, chunk, first, bounds); i < count; i++) {
+            Match match = chunk->matches[first + i];
+            *output = match, output += bound_score(queue, match.value, bounds[i]) >= min_bound;
+        }
+    chunk->match_count = output - chunk->matches;
 }
 
 void enqueue_matches(CandidateQueue *queue, const RowChunk *chunk, uint16_t pending_terms) {
     if (!reserve_bytes(&queue->buffer, chunk->match_count * sizeof(Candidate))) return;
-    Candidate *candidates = (Candidate *)queue->buffer.data;
-    uint32_t count = queue->buffer.size / sizeof *candidates, part = chunk->part - queue->terms->parts;
-    int top_bucket = queue->top_bucket;
-    for (const Match *match = chunk->matches, *end = match + chunk->match_count; match < end; match++) {
-        int bucket = match->value >> (SCORE_SHIFT + BUCKET_SHIFT);
-        candidates[count++] = (Candidate){match->value, match->row, part, queue->heads[bucket], match->value & pending_terms};
-        queue->heads[bucket] = count, queue->sizes[bucket]++;
-        top_bucket = bucket > top_bucket ? bucket : top_bucket;
+    float bounds[SKETCH_BATCH_SIZE], min_bound = find_min_bound(queue);
+    uint32_t part = chunk->part - queue->terms->parts;
+    for (size_t first = 0; first < chunk->match_count; first += SKETCH_BATCH_SIZE) {
+        const Match *matches = chunk->matches + first;
+        uint8_t indexes[SKETCH_BATCH_SIZE], *end = indexes;
+        for (size_t i = 0, count = bound_matches(queue, chunk, first, bounds); i < count; i++)
+            *end = i, end += bound_score(queue, matches[i].value, bounds[i]) >= min_bound;
+        for (const uint8_t *index = indexes; index < end; index++) {
+            Match match = matches[*index];
+            if (!check_liveness(queue, chunk->part, match.row)) continue;
+            push_candidate(queue, (Candidate){match.value, match.row, part, 0, match.value & pending_terms, false, bounds[*index]});
+        }
     }
-    queue->buffer.size = count * sizeof *candidates, queue->top_bucket = top_bucket;
 }
 
-size_t count_candidates(const CandidateQueue *queue, float dense_score) {
+size_t count_candidates(const CandidateQueue *queue) {
     size_t count = 0;
-    for (int bucket = find_min_bucket(queue, dense_score); bucket <= queue->top_bucket; bucket++) count += queue->sizes[bucket];
+    for (int bucket = find_bucket(queue, find_min_bound(queue)); bucket <= queue->top_bucket; bucket++) count += queue->sizes[bucket];
     return count;
 }
 
@@ -97,25 +174,28 @@ static void score_group(CandidateQueue *queue, Group *group, const RowBatch *bat
 }
 
 /* One group's vectors arrive from memory while the previous group is scored. */
-void score_candidates(CandidateQueue *queue, float dense_score, size_t max_count) {
-    const Candidate *candidates = (const Candidate *)queue->buffer.data;
+void score_candidates(CandidateQueue *queue, float margin, size_t max_count) {
+    Candidate *candidates = (Candidate *)queue->buffer.data;
     Group groups[2];
     RowBatch batches[2];
     groups[1].count = 0;
     for (size_t side = 0;; side ^= 1) {
         Group *group = &groups[side];
         group->count = batches[side].count = 0;
-        int bucket = queue->top_bucket, min_bucket = find_min_bucket(queue, dense_score);
+        float min_bound = find_min_bound(queue);
+        int bucket = queue->top_bucket, min_bucket = find_bucket(queue, min_bound + margin);
         while (group->count < GROUP_SIZE && max_count && bucket >= min_bucket) {
             if (!queue->heads[bucket]) {
                 bucket--;
                 continue;
             }
-            const Candidate *candidate = &candidates[queue->heads[bucket] - 1];
+            Candidate *candidate = &candidates[queue->heads[bucket] - 1];
+            queue->heads[bucket] = candidate->next, queue->sizes[bucket]--, max_count--;
+            /* It stays in the buffer, because `dense_bound` can rise again. */
+            if (bound_score(queue, candidate->value, candidate->dense_bound) < min_bound) continue;
             const TermPart *part = &queue->terms->parts[candidate->part];
             append_row(&batches[side], part->shard, part->scored.footer.start + candidate->row);
-            group->candidates[group->count++] = *candidate;
-            queue->heads[bucket] = candidate->next, queue->sizes[bucket]--, max_count--;
+            group->candidates[group->count++] = *candidate, candidate->is_dequeued = true;
         }
         queue->top_bucket = bucket;
         score_group(queue, &groups[side ^ 1], &batches[side ^ 1]);
@@ -132,7 +212,7 @@ void score_dense_hits(const QueryTerms *terms, const Ranking *dense, Ranking *ra
         uint32_t part = 0, value = 0;
         while (terms->parts[part].shard != hit->shard || terms->parts[part].scored.footer.stop <= hit->row) part++;
         for (size_t term = 0; term < terms->term_count; term++) value += get_lists(terms, part)[term].max_value;
-        group.candidates[group.count] = (Candidate){value, hit->row - terms->parts[part].scored.footer.start, part, 0, value};
+        group.candidates[group.count] = (Candidate){value, hit->row - terms->parts[part].scored.footer.start, part, 0, value, true, hit->score};
         group.dense_scores[group.count++] = hit->score;
         if (group.count == GROUP_SIZE) complete_group(terms, ranking, &group);
     }

@@ -1,4 +1,4 @@
-/* Kernels for x86-64 CPUs with AVX2, FMA and F16C. */
+/* Kernels for x86-64 CPUs with AVX2, FMA, F16C and BMI2. */
 #include "kernels.h"
 
 #ifdef __x86_64__
@@ -8,7 +8,8 @@
 #include "kernels_common.h"
 
 static bool is_supported(void) {
-    return __builtin_cpu_supports("avx2") && __builtin_cpu_supports("fma") && __builtin_cpu_supports("f16c");
+    return __builtin_cpu_supports("avx2") && __builtin_cpu_supports("fma") && __builtin_cpu_supports("f16c") &&
+           __builtin_cpu_supports("bmi2");
 }
 
 TARGET static inline __m256 load_float16(const Float16 *values) {

@@ -27,6 +27,7 @@ static PyMethodDef methods[] = {
     {"search", bind_search, METH_VARARGS, NULL},
     {"assign_lists", bind_assign_lists, METH_VARARGS, NULL},
     {"write_postings", bind_write_postings, METH_VARARGS, NULL},
+    {"encode_sketches", bind_encode_sketches, METH_VARARGS, NULL},
     {"compute_checksums", bind_compute_checksums, METH_VARARGS, NULL},
     {"compute_block_checksums", bind_compute_block_checksums, METH_VARARGS, NULL},
     {"add_guard", bind_add_guard, METH_VARARGS, NULL},

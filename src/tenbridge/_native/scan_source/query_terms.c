@@ -44,5 +44,5 @@ void prepare_terms(QueryTerms *terms, const LexicalQuery *query) {
         for (; rank && gains[terms->order[rank - 1]] < gains[term]; rank--) terms->order[rank] = terms->order[rank - 1];
         terms->order[rank] = term;
     }
-    compute_levels(terms, max_score);
+    compute_levels(terms, terms->max_score = max_score);
 }

@@ -18,6 +18,7 @@ typedef struct {
     uint8_t order[MAX_QUERY_TERMS];
     size_t present_count;
     float score_step;    /* What one integer step of a lexical score adds to a hybrid score. */
+    uint32_t max_score;  /* No row has more steps. */
     uint32_t level_step; /* The steps in one level of `TermScores`. */
     TermScores scores[MAX_QUERY_TERMS];
 } QueryTerms;
@@ -29,8 +30,12 @@ static inline PostingList *get_lists(const QueryTerms *terms, size_t part) {
     return terms->lists + part * terms->term_count;
 }
 
+static inline float compute_rounding_error(const Ranking *ranking, float dense_score) {
+    return 1e-6f * (fabsf(ranking->threshold) + fabsf(dense_score));
+}
+
 /* The lowest lexical score, in steps, with which a row of the inner product `dense_score` can enter `ranking`. */
 static inline uint32_t find_min_score(const QueryTerms *terms, const Ranking *ranking, float dense_score) {
-    float rounding_error = 1e-6f * (fabsf(ranking->threshold) + fabsf(dense_score));
+    float rounding_error = compute_rounding_error(ranking, dense_score);
     return (int32_t)clamp_value((ranking->threshold - dense_score - rounding_error) / terms->score_step, 0, UINT16_MAX);
 }

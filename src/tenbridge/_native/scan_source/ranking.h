@@ -32,6 +32,7 @@ typedef struct {
     size_t count, limit;
     float threshold;      /* A lower score cannot enter. */
     float effort_share;   /* Below 1, segments are searched in part, for an estimate of the best scores. */
+    bool is_repeated;     /* The workspace's last search had only this query, and the same segments. */
     uint64_t *row_filter; /* A Bloom filter of the rows that entered: `limit` words, initially zero. */
     /* A live row whose vector is damaged or was erased after the snapshot. It invalidates the whole search. */
     const Shard *invalid_shard;

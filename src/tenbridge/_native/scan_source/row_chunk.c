@@ -28,10 +28,6 @@ static inline void prefetch_read(const TermPart *part, const void *start, size_t
 
 /* Sparse lists */
 
-static inline size_t estimate_posting_count(const RowChunk *chunk, const TermList *list) {
-    return (uint64_t)list->count * (chunk->stop - chunk->start) / count_part_rows(chunk->part);
-}
-
 typedef struct {
     const uint32_t *next, *end;
 } Cursor;
@@ -78,19 +74,7 @@ static inline uint32_t find_window_stop(const RowChunk *chunk, uint32_t start) {
 
 /* Dense lists */
 
-typedef struct {
-    const uint8_t *codes;
-    size_t count;
-} CodeRange;
-
-/* Returns the impact codes that a dense list has in the rows [start, stop), which are aligned like a chunk's. */
-static inline CodeRange find_codes(const TermList *list, uint32_t start, uint32_t stop) {
-    size_t first = list->ranks[start / RANK_INTERVAL], last = list->ranks[(stop - 1) / RANK_INTERVAL + 1];
-    bool is_valid = first <= last && last <= list->count && last - first <= stop - start;
-    return is_valid ? (CodeRange){list->codes + first, last - first} : (CodeRange){list->codes, 0};
-}
-
-static void prefetch_dense_list(const RowChunk *chunk, const TermList *list) {
+void prefetch_dense_list(const RowChunk *chunk, const TermList *list) {
     CodeRange range = find_codes(list, chunk->start, chunk->stop);
     prefetch_bytes(list->bitmap + chunk->start / WORD_ROWS, (chunk->stop - chunk->start) / 8);
     prefetch_read(chunk->part, range.codes, range.count);
@@ -341,4 +325,10 @@ void refine_matches(RowChunk *chunk, PostingList *list) {
     for (size_t i = 0; i < chunk->match_count; i++) pending_count += (chunk->matches[i].value & (uint16_t)list->max_value) != 0;
     if (list->is_read || posting_count < pending_count * LOOKUP_BYTES) refine_by_codes(chunk, list);
     else refine_by_lookups(chunk, list);
+}
+
+size_t estimate_refinement_bytes(const RowChunk *chunk, const PostingList *list) {
+    size_t read_bytes = estimate_posting_count(chunk, &list->stored) * (list->stored.bitmap ? 1 : sizeof(uint32_t));
+    size_t lookup_bytes = chunk->match_count * (list->is_read ? LINE_BYTES / 2 : LOOKUP_BYTES);
+    return read_bytes < lookup_bytes ? read_bytes : lookup_bytes;
 }

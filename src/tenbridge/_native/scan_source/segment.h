@@ -2,6 +2,7 @@
 #pragma once
 
 #include "ranking.h"
+#include "sketches.h"
 
 enum { MAX_SHARD_COUNT = 64, MAX_LIST_COUNT = 1 << 16 };
 
@@ -16,6 +17,7 @@ typedef struct {
 typedef struct {
     size_t dimension, list_count, shard_count;
     uint32_t shard_numbers[MAX_SHARD_COUNT], stops[MAX_SHARD_COUNT];
+    SketchRange sketch_ranges[MAX_SHARD_COUNT];
     const uint8_t *codebook, *blocks;
     const uint32_t *offsets, *rows;
     int16_t *mean_scores; /* The inner product of `mean` and each centroid, times UNIT_SCORE. */
@@ -36,8 +38,8 @@ void destroy_workspace(Workspace *workspace);
 void compute_mean_scores(Segment *segment);
 
 /* Offers the promising rows of `shards` in `segment` to every ranking. */
-void search_segment(const Segment *segment, const Shard *const *shards, size_t shard_count, Ranking *rankings,
-                    size_t ranking_count, Workspace *workspace, Counters *counters);
+void search_segment(const Segment *segment, size_t segment_index, const Shard *const *shards, size_t shard_count,
+                    Ranking *rankings, size_t ranking_count, Workspace *workspace, Counters *counters);
 
 /* A codebook in the layout of kernels.h, and the same centroids as rows. It clusters vectors minus `mean`. */
 typedef struct {

@@ -33,6 +33,9 @@ static const float DEFERRAL_MARGIN = 0.6f;
 /* Up to this many lists within this score of the centered query's best are always scanned: see mark_nearest_lists. */
 enum { MAX_NEAREST_LIST_COUNT = 8 };
 static const float NEAREST_LIST_MARGIN = 0.06f;
+/* The standard deviation of a code's error, in the units of `error_margin`. A sketch's margin has as many deviations
+ * as the code's, and these. */
+static const float CODE_DEVIATION = 0.6f, EXTRA_SKETCH_DEVIATIONS = 1;
 
 typedef struct {
     uint32_t position;
@@ -45,6 +48,7 @@ typedef struct {
     const int16_t *centroid_scores;
     float inverse_norm, mean_score, table_step, table_base;
     float reference_score, error_margin;
+    SketchQuery sketch_query;
     int32_t probed_from; /* The `probed_count` lists with at least this integer score have been scanned. */
     uint32_t probed_count;
     uint32_t queue_size, next_rerank_size, top_bucket, selected_count;
@@ -123,6 +127,7 @@ static void start_probe(Probe *probe, Ranking *ranking, const Segment *segment,
     kernels->quantize_query(query, padded_dimension, quantized_query);
     probe->ranking = ranking;
     probe->error_margin = segment->effort.error_margin * sqrtf(sqrtf(ranking->effort_share));
+    prepare_sketch_query(ranking->query, segment->dimension, &probe->sketch_query);
     probe->probed_count = 0;
     clear_queue(probe);
 }
@@ -162,18 +167,26 @@ static bool select_candidates(const Segment *segment, Probe *probe, float margin
     return count;
 }
 
-/* Appends the live rows of the selected candidates to the empty `batch`, which prefetches their vectors. */
+/* Appends the live rows of the selected candidates to the empty `batch`, which prefetches their vectors, unless their
+ * sketches exclude them. */
 static void load_candidates(Workspace *workspace, const Probe *probe, RowBatch *batch) {
     const Segment *segment = workspace->segment;
-    for (const Candidate *candidate = probe->selected; candidate < probe->selected + probe->selected_count;
-         candidate++) {
-        const uint32_t *offsets = get_offsets(segment, candidate->list);
+    const Shard *shards[RERANK_BATCH_SIZE];
+    const uint8_t *sketches[RERANK_BATCH_SIZE];
+    uint32_t rows[RERANK_BATCH_SIZE];
+    float bounds[RERANK_BATCH_SIZE], threshold = probe->ranking->threshold;
+    for (size_t i = 0; i < probe->selected_count; i++) {
+        Candidate candidate = probe->selected[i];
+        const uint32_t *offsets = get_offsets(segment, candidate.list);
         uint32_t shard_index = 0;
-        for (size_t s = 1; s < segment->shard_count; s++) shard_index += candidate->position >= offsets[s];
-        uint32_t row = segment->rows[candidate->position];
-        if (is_live(workspace->shards[shard_index], row))
-            append_row(batch, workspace->shards[shard_index], row);
+        for (size_t s = 1; s < segment->shard_count; s++) shard_index += candidate.position >= offsets[s];
+        shards[i] = workspace->shards[shard_index], rows[i] = segment->rows[candidate.position];
+        sketches[i] = find_sketch(&segment->sketch_ranges[shard_index], rows[i], probe->sketch_query.sketch_size);
     }
+    float margin = (EXTRA_SKETCH_DEVIATIONS + probe->error_margin / CODE_DEVIATION) * probe->sketch_query.deviation;
+    bound_inner_products(&probe->sketch_query, sketches, probe->selected_count, margin, bounds);
+    for (size_t i = 0; i < probe->selected_count; i++)
+        if (bounds[i] >= threshold && is_live(shards[i], rows[i])) append_row(batch, shards[i], rows[i]);
     workspace->counters->reranked_count += batch->count;
 }
 
@@ -360,17 +373,20 @@ static void scan_marked_lists(Workspace *workspace) {
     for (size_t i = 0; i < marked_count; i++) workspace->marks[workspace->lists[i]] = 0;
 }
 
-static void search_group(Workspace *workspace, Ranking *rankings, size_t count) {
+static void search_group(Workspace *workspace, Ranking *rankings, size_t count, size_t segment_index) {
     const Segment *segment = workspace->segment;
     Probe *probes = workspace->probes;
     for (size_t i = 0; i < count; i++)
         start_probe(&probes[i], &rankings[i], segment, &workspace->quantized_queries[i]);
-    kernels->score_centroids(segment->codebook, segment->list_count / LANE_COUNT,
-                             workspace->quantized_queries, count, 8 * workspace->code_size,
-                             workspace->centroid_scores, segment->list_count);
+    /* A single query keeps its scores for each segment but the last few, which share the first rows. */
+    size_t first_row = count == 1 && segment_index + 1 < GROUP_SIZE ? segment_index + 1 : 0;
+    int16_t *centroid_scores = workspace->centroid_scores + first_row * MAX_LIST_COUNT;
+    if (!first_row || !rankings->is_repeated)
+        kernels->score_centroids(segment->codebook, segment->list_count / LANE_COUNT, workspace->quantized_queries, count,
+                                 8 * workspace->code_size, centroid_scores, segment->list_count);
     for (size_t i = 0; i < count; i++) {
         Probe *probe = &probes[i];
-        probe->centroid_scores = workspace->centroid_scores + i * segment->list_count;
+        probe->centroid_scores = centroid_scores + i * segment->list_count;
         int16_t best_score = kernels->find_best_score(probe->centroid_scores, segment->list_count);
         probe->probed_from = best_score + (best_score < INT16_MAX);
         int32_t score = find_rank_score(probe->centroid_scores, segment->list_count, INT16_MIN, probe->probed_from,
@@ -389,8 +405,8 @@ static void search_group(Workspace *workspace, Ranking *rankings, size_t count) 
     rerank_candidates(workspace, probes, count, 0);
 }
 
-void search_segment(const Segment *segment, const Shard *const *shards, size_t shard_count, Ranking *rankings,
-                    size_t ranking_count, Workspace *workspace, Counters *counters) {
+void search_segment(const Segment *segment, size_t segment_index, const Shard *const *shards, size_t shard_count,
+                    Ranking *rankings, size_t ranking_count, Workspace *workspace, Counters *counters) {
     workspace->segment = segment;
     workspace->counters = counters;
     workspace->code_size = pad_dimension(segment->dimension) / 8;
@@ -406,5 +422,5 @@ void search_segment(const Segment *segment, const Shard *const *shards, size_t s
     }
     for (size_t first = 0; workspace->run_count && first < ranking_count; first += GROUP_SIZE)
         search_group(workspace, rankings + first,
-                     ranking_count - first < GROUP_SIZE ? ranking_count - first : GROUP_SIZE);
+                     ranking_count - first < GROUP_SIZE ? ranking_count - first : GROUP_SIZE, segment_index);
 }

@@ -13,5 +13,8 @@ typedef struct {
     Counters counters;
 } VectorSearch;
 
+/* Outputs the ranges of a shard's rows that have sketches, in ascending order, and returns their count. */
+size_t find_sketch_ranges(const VectorSearch *search, const Shard *shard, SketchRange ranges[MAX_SEGMENT_COUNT]);
+
 /* Fills the empty `rankings`. The rows after the last segment are scanned exactly. */
 void search_vectors(VectorSearch *search, Ranking *rankings, size_t ranking_count);

@@ -1,0 +1,186 @@
+/* The vector searches of a hybrid search. Their hits are scored, and the last one is the new `dense_bound`.
+ *
+ * With a `miss_share`, the first search is partial, and so are deeper ones if terms dominate the k-th score. That trades
+ * recall for time, and a search is completed if the hits may depend on it (journal/lexical-first-scan.md).
+ */
+#include "hybrid_search.h"
+
+enum {
+    DENSE_LIMIT_GROWTH = 4,
+    CALIBRATED_LIMIT = 10,
+    /* A partial vector search finds about half of the best rows, and its hit at ESTIMATE_RANK is the bound. */
+    ESTIMATE_LIMIT = 12,
+    ESTIMATE_RANK = 5,
+};
+
+static const float ESTIMATE_EFFORT = 1.0f / 32;
+/* The rows that it misses include outliers, so their tail is this many times wider than that of its hits. */
+static const float TAIL_SPREADS = 3;
+/* It misses few of the rows that have terms too. So it is completed only if the share of the hits that depend on it
+ * exceeds this multiple of `miss_share`, and with this effort for each `miss_share` in that share. */
+static const float MAX_DEPENDENT_MISS_SHARES = 2, EFFORT_PER_MISS_SHARE = 0.05f;
+/* Few hits come from far beyond the k-th inner product, so the effort falls with a power of the limit. */
+static const float MAX_EFFORT_EXPONENT = 0.2f, EFFORT_EXPONENT_PER_MISS_SHARE = 8;
+/* Once the k-th score is this many spreads above the bound, a deeper search mainly serves to lower the bound. It gets
+ * this share of this power of its effort, unless over this share of the hits then has or nearly has an inner product
+ * above the bound. */
+static const float MIN_PARTIAL_SPREADS = 20, PARTIAL_EFFORT = 0.1f, PARTIAL_EFFORT_EXPONENT = 1.5f, MAX_DEPENDENT_SHARE = 0.3f;
+
+/* The constants below decide where time is spent. */
+static const float LOOKUP_COST = 80e-9f, VECTOR_COMPONENT_COST = 0.75e-9f, SCANNED_COMPONENT_COST = 3e-11f;
+/* A vector search costs a power of its limit, and for each hit as much as this many vectors. */
+static const float DENSE_LIMIT_EXPONENT = 0.3f, VECTORS_PER_DENSE_HIT = 12, ESTIMATE_COST_SHARE = 0.22f;
+/* A deeper vector search saves all candidates if this share of the hits is within NEAR_SPREADS of the bound. */
+static const float FULL_SAVING_HIT_SHARE = 1.0f / 3, NEAR_SPREADS = 3, MIN_SAVED_SHARE = 0.2f;
+
+typedef struct {
+    size_t limit;
+    float effort_share;
+    bool is_estimate, is_partial;
+} DensePlan;
+
+/* Costs */
+
+static inline float estimate_vector_cost(const Search *search) { return search->index->vectors->dimension * VECTOR_COMPONENT_COST; }
+
+static inline float estimate_hit_cost(const Search *search) {
+    return VECTORS_PER_DENSE_HIT * estimate_vector_cost(search) + search->terms->present_count * LOOKUP_COST;
+}
+
+/* As a multiple of `segment_seconds`. */
+static inline float estimate_segment_work(DensePlan plan) {
+    return plan.effort_share * powf((float)plan.limit / CALIBRATED_LIMIT, DENSE_LIMIT_EXPONENT);
+}
+
+static float estimate_search_cost(const Search *search, DensePlan plan) {
+    float work = plan.is_estimate ? ESTIMATE_COST_SHARE : estimate_segment_work(plan);
+    return work * search->segment_seconds + search->index->exact_seconds + plan.limit * estimate_hit_cost(search);
+}
+
+/* The share of the candidates that the next vector search would exclude. */
+static float estimate_saved_share(const Search *search) {
+    const Ranking *ranking = search->ranking;
+    if (!has_searched_vectors(search) || ranking->count < ranking->limit) return 1;
+    size_t near_count = 0;
+    for (const Hit *hit = ranking->hits; hit < ranking->hits + ranking->count; hit++)
+        near_count += hit->dense_score >= search->queue->dense_bound - NEAR_SPREADS * search->dense_spread;
+    return clamp_value(near_count / (FULL_SAVING_HIT_SHARE * ranking->limit), MIN_SAVED_SHARE, 1);
+}
+
+float estimate_dense_score(const Search *search) {
+    enum { SAMPLE_SIZE = 16 };
+    const Ranking *ranking = search->ranking;
+    size_t count = 0;
+    float sum = 0;
+    for (size_t i = 0; i < ranking->count; i += ranking->count / SAMPLE_SIZE + 1, count++) sum += ranking->hits[i].dense_score;
+    return count ? select_minimum(sum / count, search->queue->dense_bound) : 0;
+}
+
+float estimate_next_bound(const Search *search) {
+    if (!has_searched_vectors(search)) return estimate_dense_score(search);
+    return search->queue->dense_bound - logf(DENSE_LIMIT_GROWTH) * search->dense_spread;
+}
+
+/* Searches */
+
+/* Plans the next vector search. Unless it `is_required`, the first one is partial. */
+static DensePlan plan_dense_search(const Search *search, bool is_required) {
+    const HybridIndex *index = search->index;
+    if (!is_required && index->miss_share && !has_searched_vectors(search)) return (DensePlan){ESTIMATE_LIMIT, ESTIMATE_EFFORT, true, true};
+    size_t last_limit = search->is_bound_estimate ? CALIBRATED_LIMIT : search->dense_limit;
+    if (is_required && search->partial_count && !search->is_bound_estimate) last_limit /= DENSE_LIMIT_GROWTH;
+    /* An exact scan costs the same for any limit, so it returns as many hits as add little to that. */
+    float limit = select_maximum(DENSE_LIMIT_GROWTH * last_limit, index->exact_seconds / estimate_hit_cost(search) / DENSE_LIMIT_GROWTH);
+    limit = select_minimum(select_maximum(limit, select_maximum(search->ranking->limit, search->min_dense_limit)), MAX_LIMIT);
+    float exponent = select_minimum(EFFORT_EXPONENT_PER_MISS_SHARE * index->miss_share, MAX_EFFORT_EXPONENT);
+    float full_effort_limit = 2 * select_maximum(search->ranking->limit, CALIBRATED_LIMIT);
+    float effort_share = limit > full_effort_limit ? powf(full_effort_limit / limit, exponent) : 1;
+    bool is_partial = !is_required && effort_share < 1 && limit <= MAX_PARTIAL_LIMIT && has_searched_vectors(search) &&
+                      search->ranking->threshold - search->queue->dense_bound > MIN_PARTIAL_SPREADS * search->dense_spread;
+    DensePlan complete = {limit, effort_share, false, false}, partial = {limit, PARTIAL_EFFORT * powf(effort_share, PARTIAL_EFFORT_EXPONENT), false, true};
+    /* A query on a topic needs few lists anyway, and fewer would give a bound that is far too low. */
+    return is_partial && 2 * estimate_search_cost(search, partial) < estimate_search_cost(search, complete) ? partial : complete;
+}
+
+/* Like `score_dense_hits`, but also keeps the hits that do not enter the ranking. */
+static void score_partial_hits(Search *search, const Ranking *dense) {
+    HybridWorkspace *workspace = search->index->workspace;
+    uint64_t *filter = memset(workspace->partial_filter, 0, dense->limit * sizeof *filter);
+    Ranking all = create_ranking(dense->query, workspace->partial_hits, filter, dense->limit);
+    score_dense_hits(search->terms, dense, &all);
+    for (size_t i = 0; i < all.count; i++) offer_hit(search->ranking, all.hits[i]);
+    search->partial_count = all.count;
+}
+
+/* Sets `dense_bound`, to -INFINITY if every live row has been scored. */
+static void run_dense_search(Search *search, DensePlan plan) {
+    if (!check_progress(search, estimate_search_cost(search, plan))) return;
+    Hit *hits = calloc(plan.limit, sizeof(Hit) + sizeof(uint64_t));
+    if (!hits) {
+        search->status = SEARCH_OUT_OF_MEMORY;
+        return;
+    }
+    Ranking *ranking = search->ranking;
+    Ranking dense = create_ranking(ranking->query, hits, (uint64_t *)(hits + plan.limit), plan.limit);
+    dense.effort_share = plan.effort_share, dense.is_repeated = has_searched_vectors(search);
+    VectorSearch *vectors = search->index->vectors;
+    uint64_t earlier_count = vectors->counters.scanned_count;
+    search_vectors(vectors, &dense, 1);
+    float scan_cost = (vectors->counters.scanned_count - earlier_count) * vectors->dimension * SCANNED_COMPONENT_COST;
+    search->segment_seconds = scan_cost / estimate_segment_work(plan);
+    if (dense.invalid_shard) ranking->invalid_shard = dense.invalid_shard, ranking->invalid_row = dense.invalid_row;
+    search->partial_count = 0;
+    if (plan.is_partial) score_partial_hits(search, &dense);
+    else score_dense_hits(search->terms, &dense, ranking);
+    search->dense_spread = search->avoidable_cost = 0;
+    for (size_t i = 0; i < dense.count; i++) search->dense_spread += (hits[i].score - hits[0].score) / dense.count;
+    search->dense_limit = plan.is_estimate ? 0 : plan.limit, search->is_bound_estimate = plan.is_estimate;
+    if (plan.is_estimate && dense.count == plan.limit) {
+        finish_rankings(&dense, 1);
+        dense.threshold = hits[ESTIMATE_RANK - 1].score;
+    }
+    set_dense_bound(search->queue, dense.threshold);
+    free(hits);
+}
+
+bool lower_costly_bound(Search *search, float future_cost) {
+    DensePlan plan = plan_dense_search(search, false);
+    float max_count = (estimate_search_cost(search, plan) - search->avoidable_cost - future_cost) / estimate_vector_cost(search);
+    size_t count = count_candidates(search->queue);
+    if (search->dense_limit == MAX_LIMIT || count <= max_count) return false;
+    if (count * estimate_saved_share(search) <= max_count) return false;
+    run_dense_search(search, plan);
+    return true;
+}
+
+/* Returns the share of the hits that only the last, partial vector search has found, or else `tail_share` of those that an
+ * exponential tail of inner products, `tail_spreads` wide, predicts for the lexical scores of its hits. */
+static float estimate_dependent_share(const Search *search, float tail_spreads, float tail_share) {
+    const Hit *hits = search->index->workspace->partial_hits;
+    float required_score = search->ranking->threshold - search->queue->dense_bound, found_count = 0, tail_count = 0;
+    for (const Hit *hit = hits; hit < hits + search->partial_count; hit++) {
+        float shortfall = required_score - (hit->score - hit->dense_score);
+        if (shortfall <= 0) continue;
+        found_count += hit->score >= search->ranking->threshold;
+        tail_count += expf(-shortfall / (tail_spreads * search->dense_spread + 1e-6f));
+    }
+    return select_maximum(found_count, tail_share * tail_count) / search->ranking->limit;
+}
+
+bool complete_dense_search(Search *search) {
+    float effort_share = 1;
+    if (!find_required_score(search, search->queue->dense_bound)) {
+        /* A row without terms ranks after all hits of a complete vector search, so k of those exclude it too. */
+        if (search->dense_limit && !search->partial_count) return false;
+    } else if (search->is_bound_estimate) {
+        float share = estimate_dependent_share(search, TAIL_SPREADS, (float)ESTIMATE_RANK / ESTIMATE_LIMIT);
+        if (share <= MAX_DEPENDENT_MISS_SHARES * search->index->miss_share) return false;
+        effort_share = select_minimum(EFFORT_PER_MISS_SHARE * share / search->index->miss_share, 1);
+    } else if (estimate_dependent_share(search, 1, 1) <= MAX_DEPENDENT_SHARE) {
+        return false;
+    }
+    DensePlan plan = plan_dense_search(search, true);
+    plan.effort_share *= effort_share;
+    run_dense_search(search, plan);
+    return true;
+}
