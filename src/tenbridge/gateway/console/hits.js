@@ -5,13 +5,18 @@ import { createBadge, createButton, createMetadata, createText, setChildren } fr
 import { createFeedbackControl } from "./feedback.js";
 
 const PREVIEW_LENGTH = 420;
+// A further page reuses the items of the earlier ones, which keep their feedback and expanded text.
+const itemsByHit = new WeakMap();
 
 /** `nameIdentifiers(hit)` is given if the hits hold an identifier, and returns its text or an element. */
 export function createHitList(hits, query, identity, ranking, nameIdentifiers) {
   const createAction = createAccessActions();
+  for (const hit of hits) {
+    if (!itemsByHit.has(hit)) itemsByHit.set(hit, createHit(hit, query, identity, ranking, nameIdentifiers, createAction));
+  }
   return createText(
-    "ol.card.list",
-    hits.map((hit) => createHit(hit, query, identity, ranking, nameIdentifiers, createAction)),
+    "ol.card.list.hits",
+    hits.map((hit) => itemsByHit.get(hit)),
   );
 }
 
