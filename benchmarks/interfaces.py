@@ -1,22 +1,30 @@
-"""Times each request through raw HTTPS, the SDK and the command line. `benchmarks.operations` runs it."""
+"""Times each request through raw HTTPS, both SDK clients, the command line and the console.
 
+`benchmarks.operations` runs it. The console needs `chromium` on the PATH.
+"""
+
+import asyncio
 import http.client
+import inspect
 import itertools
 import json
 import random
 import re
+import shutil
 import ssl
 import statistics
 import subprocess
 import sys
 import time
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, replace
+from email.message import EmailMessage
+from operator import methodcaller
 from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
 
-from tenbridge import Client
+from tenbridge import AsyncClient, Client
 from tenbridge.cluster.state import ClusterState
 from tenbridge.limits import MAX_K
 
@@ -24,7 +32,7 @@ SITE = "site-00"
 FOREIGN_SITE = "site-01"
 WORDS_PER_TEXT = 70
 REPETITIONS = 15
-CLI_REPETITIONS = 5
+CLI_REPETITIONS = CONSOLE_REPETITIONS = 3
 CLI_TIMEOUT_S = 120
 WORDS = ["".join(random.Random(index).choices("abcdefghijklmnopqrstuvwxyz", k=6)) for index in range(20_000)]
 
@@ -58,15 +66,20 @@ def run_command(*arguments: object, stdin: str = "") -> None:
 
 @dataclass(frozen=True)
 class Request:
-    """One request in its three forms. `command` is empty if no command sends it alone."""
+    """One request in each interface. `route`, `call_sdk` and `command` are empty for one that lacks it.
+
+    `call_sdk` takes either client. `console_buttons` follow a search for `body`, and the last one is timed.
+    """
 
     role: str
     route: str
     body: dict[str, Any] | str | None
-    call_sdk: Callable[[Client], object]
+    call_sdk: Callable[[Any], Any] | None
     command: Sequence[object]
     stdin: str = ""
     site: str = SITE
+    console_buttons: Sequence[str] | None = None
+    repetitions: int = REPETITIONS
 
 
 class Requests:
@@ -75,7 +88,8 @@ class Requests:
     Request sizes are proportional to the site's `document_count`.
     """
 
-    def __init__(self, state: ClusterState, document_count: int) -> None:
+    def __init__(self, state: ClusterState, directory: Path, document_count: int) -> None:
+        self._directory = directory
         self._document_count = document_count
         self._scale = max(1, document_count // 10_000)
         self._numbers = itertools.count(document_count)
@@ -86,9 +100,11 @@ class Requests:
     def list_factories(self) -> dict[str, Callable[[], Request]]:
         scale = self._scale
         return {
-            "status": lambda: Request("analyst", "GET /v1/status", None, Client.get_status, ["status"]),
+            "status": lambda: Request(
+                "analyst", "GET /v1/status", None, methodcaller("get_status"), ["status"]
+            ),
             "consortium": lambda: Request(
-                "analyst", "GET /v1/consortium", None, Client.get_consortium, ["consortium"]
+                "analyst", "GET /v1/consortium", None, methodcaller("get_consortium"), ["consortium"]
             ),
             f"search, k={10 * scale}": lambda: self.create_search(create_text(5), [], k=10 * scale),
             "search, identifier": lambda: self.create_search(f"account {10**11 + self._choose_index()}", []),
@@ -111,6 +127,7 @@ class Requests:
             "search, 1 name": lambda: self.create_name_search(1),
             "search, 64 names": lambda: self.create_name_search(64),
             "export a 1% filter": self.create_export,
+            "screen 1,000 names and accounts": self.create_screening,
             f"batch of {6 * scale} searches": self.create_batch,
             f"put {WORDS_PER_TEXT * scale} words": self.create_put,
             f"get {WORDS_PER_TEXT * scale} words": self.create_get,
@@ -126,7 +143,13 @@ class Requests:
             ),
             "watch a word of 0.3%": lambda: self.create_watch("", ["--term", WORDS[0]], terms=WORDS[:1]),
             "list the watches": lambda: Request(
-                "analyst", "GET /v1/watches", None, Client.list_watches, ["watch", "list"], site=FOREIGN_SITE
+                "analyst",
+                "GET /v1/watches",
+                None,
+                methodcaller("list_watches"),
+                ["watch", "list"],
+                site=FOREIGN_SITE,
+                console_buttons=["Watches"],
             ),
             "list 1,000 watch events": self.create_event_listing,
             "delete a watch": self.create_watch_deletion,
@@ -141,6 +164,10 @@ class Requests:
                 lambda client: client.list_documents(limit=10_000),
                 [],
             ),
+            "list all records": lambda: Request(
+                "loader", "", None, methodcaller("iterate_documents"), ["list"], repetitions=1
+            ),
+            "load 30 PDF, DOCX and e-mails": self.create_file_load,
             "member's search": lambda: self.create_member_search(None),
             "member's search, 50% shared": lambda: self.create_member_search({"kind": {"lt": 50}}),
             "member's search, 1% shared": lambda: self.create_member_search({"kind": 7}),
@@ -151,7 +178,8 @@ class Requests:
     def create_search(self, query: str, flags: list[str], k: int = 10, **options: Any) -> Request:
         body = {"query": query, "k": k, **options}
         command = ["search", query, "-k", k, *flags]
-        return Request("analyst", "POST /v1/search", body, lambda client: client.search(**body), command)
+        call_sdk, buttons = methodcaller("search", **body), None if "exact" in options else []
+        return Request("analyst", "POST /v1/search", body, call_sdk, command, console_buttons=buttons)
 
     def create_page(self, page_number: int, *flags: str, k: int = 10, **options: Any) -> Request:
         query = create_text(5)
@@ -161,7 +189,11 @@ class Requests:
             cursor = self._analyst.search(
                 query, hit_count, cursor=cursor, timeout_ms=60_000, **options
             ).next_cursor
-        return self.create_search(query, [*flags, f"--cursor={cursor}"], k, cursor=cursor, **options)
+        request = self.create_search(query, [*flags, f"--cursor={cursor}"], k, cursor=cursor, **options)
+        # Nobody clicks through thousands of hits.
+        return replace(
+            request, console_buttons=["Show more"] * (page_number - 1) if page_number * k <= MAX_K else None
+        )
 
     def create_exclusion(self, term: str) -> Request:
         return self.create_search(f"{term} {create_text(3)}", ["--exclude", term], exclude_terms=[term])
@@ -176,9 +208,40 @@ class Requests:
         """Over HTTP, this is only the first page."""
         body = {"query": create_text(5), "k": MAX_K, "filter": {"kind": 7, "site": SITE}}
         command = ["search", body["query"], "--filter", "kind=7", "--only-site", SITE, "--all", "--csv"]
+        call_sdk = methodcaller("search_pages", **body)
+        buttons = ["Export all hits" if self._document_count > 100 * 100 else "Export shown hits"]
         return Request(
-            "analyst", "POST /v1/search", body, lambda client: list(client.search_pages(**body)), command
+            "analyst", "POST /v1/search", body, call_sdk, command, console_buttons=buttons, repetitions=5
         )
+
+    def create_screening(self) -> Request:
+        """A tenth of the accounts is stored."""
+        path, output = self._directory / "customers.csv", self._directory / "matches.csv"
+        rows = (
+            f"{create_text(2)},{10**11 + random.randrange(10 * self._document_count)}" for _ in range(1_000)
+        )
+        path.write_text("\n".join(["name,account", *rows]))
+        command = ["screen", path, "--name", "name", "--identifier", "account", "--output", output]
+        return Request("analyst", "", None, None, command)
+
+    def create_file_load(self) -> Request:
+        # Only this request needs the development dependencies.
+        import docx
+        from fpdf import FPDF
+
+        (directory := self._directory / self._create_name()).mkdir()
+        for index in range(10):
+            pdf, word_document, message = FPDF(), docx.Document(), EmailMessage()
+            pdf.set_font("helvetica")
+            pdf.add_page()
+            pdf.multi_cell(0, 5, create_text(500))
+            pdf.output(str(directory / f"{directory.name}-{index}.pdf"))
+            word_document.add_paragraph(create_text(500))
+            word_document.save(str(directory / f"{directory.name}-{index}.docx"))
+            message["From"], message["Subject"] = "aml@north.example", create_text(3)
+            message.set_content(create_text(500))
+            (directory / f"{directory.name}-{index}.eml").write_bytes(bytes(message))
+        return Request("loader", "", None, None, ["load", directory])
 
     def create_batch(self) -> Request:
         queries = [create_text(5) for _ in range(min(6 * self._scale, 64))]
@@ -282,6 +345,7 @@ class Requests:
             lambda client: client.create_watch(**search),
             command,
             site=FOREIGN_SITE,
+            console_buttons=["Watch for new matches"],
         )
 
     def create_event_listing(self) -> Request:
@@ -290,12 +354,26 @@ class Requests:
             self._loader.put_documents({"id": self._create_name(), "text": "watched"} for _ in range(1_000))
         while len(self._analyst.list_watch_events().events) < 1_000:
             time.sleep(0.1)
-        return Request("analyst", "GET /v1/watch-events", None, Client.list_watch_events, ["watch", "events"])
+        return Request(
+            "analyst",
+            "GET /v1/watch-events",
+            None,
+            methodcaller("list_watch_events"),
+            ["watch", "events"],
+            console_buttons=["Watches"],
+        )
 
     def create_watch_deletion(self) -> Request:
         watch_id = self._analyst.create_watch(terms=WORDS[:1]).watch_id
         route, command = f"DELETE /v1/watches/{watch_id}", ["watch", "delete", watch_id]
-        return Request("analyst", route, None, lambda client: client.delete_watch(watch_id), command)
+        return Request(
+            "analyst",
+            route,
+            None,
+            methodcaller("delete_watch", watch_id),
+            command,
+            console_buttons=["Delete watch"],
+        )
 
     def create_feedback(self) -> Request:
         query, name = create_text(5), str(self._choose_index())
@@ -305,6 +383,7 @@ class Requests:
             {"query": query, "id": name, "relevant": True},
             lambda client: client.send_feedback(query, name, True),
             ["feedback", query, name, "--relevant"],
+            console_buttons=["Relevant"],
         )
 
     def create_token_request(self) -> Request:
@@ -389,12 +468,39 @@ def time_https(state: ClusterState, request: Request) -> float:
 def time_sdk(state: ClusterState, request: Request) -> float:
     with open_client(state, request.role, request.site) as client:
         client.get_identity()
-        return time_call(lambda: request.call_sdk(client))
+        start_time = time.perf_counter()
+        if inspect.isgenerator(result := request.call_sdk and request.call_sdk(client)):
+            list(result)
+        return time.perf_counter() - start_time
+
+
+async def time_async_sdk(state: ClusterState, request: Request) -> float:
+    site = state.get_site(request.site)
+    token = site.tokens[request.role]
+    async with AsyncClient(site.gateway_urls, token, state.ca_file, read_retry_timeout_s=0) as client:
+        await client.get_identity()
+        start_time = time.perf_counter()
+        result: Any = request.call_sdk and request.call_sdk(client)
+        _ = [each async for each in result] if inspect.isasyncgen(result) else await result
+        return time.perf_counter() - start_time
 
 
 def time_command(directory: Path, request: Request) -> float:
     arguments = [*request.command, "--directory", directory, "--site", request.site]
     return time_call(lambda: run_command(*arguments, stdin=request.stdin))
+
+
+def time_console(state: ClusterState, requests: Iterator[Request]) -> list[float]:
+    if not shutil.which("chromium") or (first := next(requests, None)) is None:
+        return []
+    # It imports a development dependency.
+    from benchmarks.console import open_console
+
+    with open_console(state.get_site(first.site)) as time_action:
+        return [
+            time_action(each.body if isinstance(each.body, dict) else {}, each.console_buttons or ())
+            for each in itertools.chain([first], requests)
+        ]
 
 
 def time_call(function: Callable[[], object]) -> float:
@@ -408,18 +514,23 @@ def print_request_times(state: ClusterState, directory: Path, document_count: in
         cells = (f"{statistics.median(each) * 1000:9.1f}" if each else " " * 9 for each in samples)
         print(f"{name:<34}{''.join(cells)}", flush=True)
 
-    print(f"{'median ms':<34}{'HTTP':>9}{'SDK':>9}{'CLI':>9}")
-    print_row("--help", [], [], [time_call(lambda: run_command("--help")) for _ in range(CLI_REPETITIONS)])
-    for name, create_request in Requests(state, document_count).list_factories().items():
+    print(f"{'median ms':<34}{'HTTP':>9}{'SDK':>9}{'async':>9}{'CLI':>9}{'console':>9}")
+    print_row(
+        "--help", [], [], [], [time_call(lambda: run_command("--help")) for _ in range(CLI_REPETITIONS)]
+    )
+    for name, create_request in Requests(state, directory, document_count).list_factories().items():
         if not re.search(name_pattern, name):
             continue
+        sample = create_request()
+
+        def list_requests(is_offered: object, count: int = REPETITIONS) -> Iterator[Request]:
+            return (create_request() for _ in range(min(count, sample.repetitions) if is_offered else 0))  # noqa: B023
+
         print_row(
             name,
-            [time_https(state, create_request()) for _ in range(REPETITIONS)],
-            [time_sdk(state, create_request()) for _ in range(REPETITIONS)],
-            [
-                time_command(directory, request)
-                for _ in range(CLI_REPETITIONS)
-                if (request := create_request()).command
-            ],
+            [time_https(state, each) for each in list_requests(sample.route)],
+            [time_sdk(state, each) for each in list_requests(sample.call_sdk)],
+            [asyncio.run(time_async_sdk(state, each)) for each in list_requests(sample.call_sdk)],
+            [time_command(directory, each) for each in list_requests(sample.command, CLI_REPETITIONS)],
+            time_console(state, list_requests(sample.console_buttons is not None, CONSOLE_REPETITIONS)),
         )
