@@ -6,7 +6,6 @@ import pytest
 
 from tests.audit.support import read_log, stall_audit_disk
 from tests.audit.test_durable_records import GATEWAY, OWNER_NODE, REQUEST_COUNT
-from tests.audit.test_durable_records import gateway as gateway
 from tests.process.support import apply_patches, create_cluster, restore_cluster
 
 
