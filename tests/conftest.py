@@ -12,6 +12,13 @@ from tests.support import LocalCluster
 # Parallel test workers would otherwise each start one BLAS thread per core.
 os.environ.update(PROCESS_ENVIRONMENT)
 
+SLOW_PACKAGES = {"backup", "erasure", "known_issues", "placement", "process", "simulation", "training"}
+
+
+def pytest_collection_modifyitems(items):
+    """Start the files that take minutes first, so that parallel workers finish together."""
+    items.sort(key=lambda item: item.path.parent.name not in SLOW_PACKAGES)
+
 
 @pytest.fixture(autouse=True, scope="session")
 def isolate_state_directory(tmp_path_factory):
