@@ -28,8 +28,9 @@ static const float MIN_PARTIAL_SPREADS = 20, PARTIAL_EFFORT = 0.1f, PARTIAL_EFFO
 
 /* The constants below decide where time is spent. */
 static const float LOOKUP_COST = 80e-9f, VECTOR_COMPONENT_COST = 0.75e-9f, SCANNED_COMPONENT_COST = 3e-11f;
+static const float CENTROID_COMPONENT_COST = 7e-11f;
 /* A vector search costs a power of its limit, and for each hit as much as this many vectors. */
-static const float DENSE_LIMIT_EXPONENT = 0.3f, VECTORS_PER_DENSE_HIT = 12, ESTIMATE_COST_SHARE = 0.22f;
+static const float DENSE_LIMIT_EXPONENT = 0.3f, VECTORS_PER_DENSE_HIT = 12, ESTIMATE_COST_SHARE = 0.08f;
 /* A deeper vector search saves all candidates if this share of the hits is within NEAR_SPREADS of the bound. */
 static const float FULL_SAVING_HIT_SHARE = 1.0f / 3, NEAR_SPREADS = 3, MIN_SAVED_SHARE = 0.2f;
 
@@ -53,8 +54,12 @@ static inline float estimate_segment_work(DensePlan plan) {
 }
 
 static float estimate_search_cost(const Search *search, DensePlan plan) {
+    const VectorSearch *vectors = search->index->vectors;
     float work = plan.is_estimate ? ESTIMATE_COST_SHARE : estimate_segment_work(plan);
-    return work * search->segment_seconds + search->index->exact_seconds + plan.limit * estimate_hit_cost(search);
+    float cost = work * search->segment_seconds + search->index->exact_seconds + plan.limit * estimate_hit_cost(search);
+    for (size_t i = 0; plan.is_estimate && i < vectors->segment_count; i++)
+        cost += vectors->segments[i]->list_count * vectors->dimension * CENTROID_COMPONENT_COST;
+    return cost;
 }
 
 /* The share of the candidates that the next vector search would exclude. */

@@ -68,12 +68,14 @@ static inline size_t count_bits(uint64_t word) {
 
 /* Returns the address of the impact code that a row of the part has, or would have, in a dense list. */
 static inline const uint8_t *find_code(const TermList *list, uint32_t row) {
-    enum { WORD_COUNT = RANK_INTERVAL / 64 };
-    const uint64_t *words = list->bitmap + row / RANK_INTERVAL * WORD_COUNT;
-    size_t last = row / 64 % WORD_COUNT;
-    size_t index = list->ranks[row / RANK_INTERVAL] + count_bits(words[last] & ((UINT64_C(1) << row % 64) - 1));
-#pragma GCC unroll 8
-    for (size_t i = 0; i < WORD_COUNT - 1; i++) index += count_bits(words[i] & -(uint64_t)(i < last));
+    /* It counts from the nearer rank: forward in the first half of an interval, and backward in the second. */
+    enum { HALF_ROWS = RANK_INTERVAL / 2, WORD_COUNT = HALF_ROWS / 64 };
+    const uint64_t *words = list->bitmap + row / HALF_ROWS * WORD_COUNT;
+    uint64_t backward = -(uint64_t)(row / HALF_ROWS % 2);
+    size_t last = row / 64 % WORD_COUNT, count = count_bits(words[last] & (((UINT64_C(1) << row % 64) - 1) ^ backward));
+#pragma GCC unroll 4
+    for (size_t i = 0; i < WORD_COUNT - 1; i++) count += count_bits(words[i - backward] & (-(uint64_t)(i < last) ^ backward));
+    size_t index = list->ranks[(row + HALF_ROWS) / RANK_INTERVAL] + ((count ^ backward) - backward);
     return list->codes + (index < list->count ? index : list->count - 1);
 }
 

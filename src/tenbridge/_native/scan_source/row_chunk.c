@@ -3,7 +3,7 @@
 enum {
     LINE_BYTES = 64,
     PREFETCHED_POSTINGS = 256,
-    PREFETCHED_MATCHES = 16,
+    PREFETCHED_MATCHES = 32,
     UNROLLED_POSTINGS = 8,
     /* A lookup loads a block, its checksum and about one more line. */
     LOOKUP_BYTES = CHECKSUM_BLOCK_BYTES + 2 * LINE_BYTES,
