@@ -59,6 +59,12 @@ def generate_other_searches(description: SiteDescription, count: int, seed: int)
     for _ in range(count):
         searches.append(Search("frequent", " ".join(random.choice(frequent, random.integers(1, 4), False))))
         searches.append(Search("absent", f"{spell_absent_word()} {spell_absent_word()}"))
+    # No word is omitted beside several rare terms, so these are the slowest searches.
+    for account in accounts:
+        text = " ".join(
+            [account, spell_absent_word(), *random.choice(frequent, random.integers(2, 4), False)]
+        )
+        searches.append(Search("identifiers+words", text))
     searches += [each._replace(kind=f"k={k}", k=k) for k in (1, 100, 1_000) for each in short]
     searches += [each._replace(kind="long,k=10", k=10) for each in long]
     for share in (0.5, 0.1):
