@@ -60,7 +60,7 @@ A node learns the time of its scans by k and query length. A short search takes 
 
 | Stage | Takes | Limit |
 |---|---|---|
-| Event loop, for up to half of its time | Scans expected to take under 1 ms, without identifiers or documents | 2 ms |
+| Event loop, for up to half of its time | Scans expected to take under 1 ms, and 0.2 ms per query, without identifiers or documents | 2 ms |
 | Short threads, one per core up to 16 | The others. Those without identifiers or documents run in native threads, which never take the GIL and share a batch by queries. The rest have at most four. | Three times the expected time; at least 50 ms per query, or 12 ms for a single query while two threads are idle |
 | Long threads, half as many and at most four | Slower scans, divided by shards among up to four idle threads | Twice the timeout |
 

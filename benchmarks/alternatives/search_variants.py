@@ -131,7 +131,7 @@ def set_loop_time_slice(slice_s: float) -> None:
 
 def set_loop_scan_limit(max_scan_s: float = -1.0) -> None:
     """By default every scan runs in a thread. journal/node-search-path.md has this and the next variants."""
-    costs.MAX_LOOP_SCAN_S = max_scan_s
+    costs.MAX_LOOP_SCAN_S = costs.MAX_LOOP_QUERY_S = max_scan_s
 
 
 def set_group_commit_interval(interval_s: float) -> None:

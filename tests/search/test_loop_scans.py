@@ -115,12 +115,13 @@ def test_costs_of_query_kinds_are_learned_from_mixed_batches():
 
 
 @pytest.mark.parametrize(
-    ("scan_s", "expected_share"), [(1e-4, 0.1), (9e-4, costs.LOOP_SCAN_SHARE), (2e-3, 0)]
+    ("scan_s", "query_count", "expected_share"),
+    [(1e-4, 1, 0.1), (9e-4, 8, costs.LOOP_SCAN_SHARE), (9e-4, 2, 0), (2e-3, 64, 0)],
 )
-def test_scans_take_a_bounded_share_of_the_event_loop(scan_s, expected_share):
+def test_scans_take_a_bounded_share_of_the_event_loop(scan_s, query_count, expected_share):
     budget, used_s = LoopBudget(), 0.0
     for index in range(1_000):
-        if budget.admit_scan(scan_s, 1 + index / 1_000):
+        if budget.admit_scan(scan_s, query_count, 1 + index / 1_000):
             budget.charge_scan(scan_s)
             used_s += scan_s
     assert used_s == pytest.approx(expected_share, abs=0.01)

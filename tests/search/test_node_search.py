@@ -146,9 +146,7 @@ def use_scan_threads(monkeypatch):
 
 def use_event_loop(monkeypatch):
     """No pause of a loaded machine moves a scan to a thread."""
-    monkeypatch.setattr(
-        costs.LoopBudget, "admit_scan", lambda budget, expected_s, now: costs.MAX_LOOP_SCAN_S > 0
-    )
+    monkeypatch.setattr(costs.LoopBudget, "admit_scan", lambda budget, *_: costs.MAX_LOOP_SCAN_S > 0)
     monkeypatch.setattr(local, "MAX_LOOP_HOLD_S", 0.2)
 
 

@@ -4,6 +4,8 @@ from tenbridge.protocol.search import QueryBatch
 
 # A hand-off to a thread costs about 0.2 ms of CPU, which matters only for a scan that is shorter than this.
 MAX_LOOP_SCAN_S = 0.001
+# Some queries take ten times their estimate, and one that is then abandoned wastes more than many hand-offs.
+MAX_LOOP_QUERY_S = 0.0002
 # Beyond this share of the event loop, scans move to threads, so a burst uses all cores.
 LOOP_SCAN_SHARE = 0.5
 MAX_SAVED_LOOP_TIME_S = 0.004
@@ -49,10 +51,11 @@ class LoopBudget:
     def __init__(self) -> None:
         self._saved_s = self._refill_time = 0.0
 
-    def admit_scan(self, expected_s: float, now: float) -> bool:
+    def admit_scan(self, expected_s: float, query_count: int, now: float) -> bool:
         earned_s, self._refill_time = LOOP_SCAN_SHARE * (now - self._refill_time), now
         self._saved_s = min(self._saved_s + earned_s, MAX_SAVED_LOOP_TIME_S)
-        return expected_s <= MAX_LOOP_SCAN_S and expected_s < self._saved_s
+        is_short = expected_s <= MAX_LOOP_SCAN_S and expected_s <= query_count * MAX_LOOP_QUERY_S
+        return is_short and expected_s < self._saved_s
 
     def charge_scan(self, duration_s: float) -> None:
         self._saved_s -= duration_s

@@ -185,7 +185,9 @@ class LocalSearcher:
         if (
             start_time >= deadline
             or (scan := _get_short_scan(batch, plan)) is None
-            or not self._loop_budget.admit_scan(self.costs.estimate_seconds(batch), start_time)
+            or not self._loop_budget.admit_scan(
+                self.costs.estimate_seconds(batch), len(batch.limits), start_time
+            )
         ):
             return None
         try:
