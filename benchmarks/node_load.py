@@ -29,7 +29,7 @@ import uvloop
 from msgspec.structs import replace
 
 from benchmarks.api import ClusterApi
-from benchmarks.cluster import LocalCluster
+from benchmarks.cluster import BenchmarkError, LocalCluster
 from benchmarks.corpus import QueryGenerator
 from benchmarks.parallel import PROCESS_CONTEXT, limit_blas_threads
 from benchmarks.preparation import prepare_cluster, wait_until_settled
@@ -38,7 +38,7 @@ from benchmarks.stalls.scan_meter import STUB_FILE_NAME, map_counter
 from benchmarks.workload import HOT_ID_COUNT, HOT_WRITE_SHARE
 from tenbridge.config import GatewayConfig, prepare_process
 from tenbridge.encoder.loading import load_encoder
-from tenbridge.index.hits import check_hit_block
+from tenbridge.index.hits import select_hits
 from tenbridge.protocol.audit import QueryOrigin
 from tenbridge.protocol.method import Empty
 from tenbridge.protocol.search import (
@@ -55,13 +55,15 @@ from tenbridge.protocol.versions import RolloutRecord
 from tenbridge.rollout.signing import decode_signed
 from tenbridge.storage.record_file import RecordFile
 from tenbridge.terms.text import find_identifiers
-from tenbridge.transport.network import Network
+from tenbridge.transport.network import Network, Peer
 
 SITE = "site-00"
 CALLER_CONFIG = "cluster/organisations/site-01/kits/site-01-gateway-0/config.toml"
 CALLER_COUNT = 48
 BATCH_SIZES = (1, 1, 2, 2, 4)
 BATCH_COUNT = 2_000
+# The answers to this many batches are compared with exact searches.
+REFERENCE_COUNT = 100
 LONG_USER_COUNT = 20
 # From a site to each of seven zones. Four are distant enough for a backup, and two for urgent requests.
 ROUND_TRIPS_S = (0.005, 0.005, 0.005, 0.018, 0.018, 0.03, 0.03)
@@ -80,6 +82,14 @@ class Result(NamedTuple):
     latency_s: float
     round_trip_s: float
     query_count: int
+    recall: float | None
+
+
+class Case(NamedTuple):
+    """`exact_ids` has each query's hits in an exact search, or is empty."""
+
+    request: SiteRequest
+    exact_ids: list[set[str]]
 
 
 class Window(NamedTuple):
@@ -124,18 +134,36 @@ def create_requests(directory: Path, dataset: Dataset, is_long: bool) -> list[Si
     return requests
 
 
+def list_hit_ids(reply: SiteReply, limits: tuple[int, ...]) -> list[set[str]]:
+    """Raises unless every query has its number of distinct, ordered hits."""
+    ids = [{hit_id for _, hit_id, _ in hits} for hits in select_hits([reply.hits.block], limits)]
+    if tuple(map(len, ids)) != limits:
+        raise BenchmarkError(f"a reply has hit_counts={list(map(len, ids))}, expected limits={limits}")
+    return ids
+
+
+async def create_cases(peer: Peer, requests: list[SiteRequest]) -> list[Case]:
+    cases = [Case(request, []) for request in requests]
+    for request, exact_ids in cases[:REFERENCE_COUNT]:
+        batch = replace(request.batch, options=replace(request.batch.options, exact=True))
+        exact_ids += list_hit_ids(
+            await peer.call(SEARCH_SITE, replace(request, batch=batch), 60), batch.limits
+        )
+    return cases
+
+
 class Exchange:
     """`outcome` is "answered" or the reason of the first copy's failure."""
 
     def __init__(
-        self, network: Network, peers: list, request: SiteRequest, round_trip_s: float, due_time: float
+        self, network: Network, peers: list, case: Case, round_trip_s: float, due_time: float
     ) -> None:
         self.due_time, self.latency_s, self.outcome = due_time, TIMEOUT_S, "timeout"
+        self._case, request, self._replies, self._calls = case, case.request, [], []
         self.round_trip_s, tie_id = round_trip_s, int.from_bytes(os.urandom(7))
         # Earlier builds lack the field.
         if round_trip_s == max(ROUND_TRIPS_S) and hasattr(request, "is_urgent"):
             request = replace(request, is_urgent=True)
-        self.query_count, self._calls = len(request.batch.limits), []
         with network.flusher:
             for index, peer in enumerate(peers):
                 tie = Tie(tie_id, peers[1 - index].name, index > 0) if len(peers) > 1 else None
@@ -145,7 +173,7 @@ class Exchange:
     def _record_reply(self, is_backup: bool, reply: object) -> None:
         outcome = (reply.failure or "answered") if isinstance(reply, SiteReply) else reply.code
         if outcome == "answered":
-            check_hit_block(reply.hits.block, self.query_count)
+            self._replies.append(reply)
         elif is_backup:
             return
         if (latency_s := time.monotonic() - self.due_time) < TIMEOUT_S:
@@ -153,8 +181,16 @@ class Exchange:
         for index, (peer, call_id) in enumerate(self._calls):
             (peer.forget_call if index else peer.cancel_call)(call_id)
 
+    def check_result(self) -> Result:
+        (request, exact_ids), recall = self._case, None
+        for reply in self._replies:
+            ids = list_hit_ids(reply, request.batch.limits)
+            if exact_ids:
+                recall = float(np.mean([len(a & b) / len(b) for a, b in zip(ids, exact_ids, strict=True)]))
+        return Result(self.outcome, self.latency_s, self.round_trip_s, len(request.batch.limits), recall)
 
-async def send_requests(networks: list[Network], requests: list[SiteRequest], window: Window) -> list[Result]:
+
+async def send_requests(networks: list[Network], cases: list[Case], window: Window) -> list[Result]:
     generator, exchanges, due_time = random.Random(window.seed), [], window.start_time - WARM_UP_S
     while due_time < window.end_time:
         # Polling gives arrivals that are finer than the event loop's timers.
@@ -163,11 +199,10 @@ async def send_requests(networks: list[Network], requests: list[SiteRequest], wi
             network, round_trip_s = generator.choice(networks), generator.choice(ROUND_TRIPS_S)
             copy_count = 1 + (round_trip_s > MIN_BACKUP_ROUND_TRIP_S)
             peers = generator.sample(network.get_site(SITE).peers, copy_count)
-            exchanges.append(Exchange(network, peers, generator.choice(requests), round_trip_s, due_time))
+            exchanges.append(Exchange(network, peers, generator.choice(cases), round_trip_s, due_time))
             due_time += generator.expovariate(window.rate)
     await asyncio.sleep(TIMEOUT_S)
-    measured = [each for each in exchanges if each.due_time >= window.start_time]
-    return [Result(each.outcome, each.latency_s, each.round_trip_s, each.query_count) for each in measured]
+    return [each.check_result() for each in exchanges if each.due_time >= window.start_time]
 
 
 def run_load_process(
@@ -180,9 +215,10 @@ def run_load_process(
         networks = [Network(config, consortium) for _ in range(CALLER_COUNT // process_count)]
         for peer in [peer for network in networks for peer in network.get_site(SITE).peers]:
             await peer.call(PING_SEARCH, Empty(), 30)
+        cases = await create_cases(networks[0].get_site(SITE).peers[0], requests)
         pipe.send([])
         while True:
-            pipe.send(await send_requests(networks, requests, pipe.recv()))
+            pipe.send(await send_requests(networks, cases, pipe.recv()))
             gc.collect()
 
     os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[-process_count:])
@@ -321,6 +357,8 @@ def main() -> None:
             usage = read_usage(pids, meter_directory) - start_usage
             results = [result for pipe in pipes for result in pipe.recv()]
             figures = format_window(rate, arguments.duration, usage, results)
+            if not megabytes and (recalls := [each.recall for each in results if each.recall is not None]):
+                figures += f" recall={np.mean(recalls):.4f}"
             print(f"stub_mb={megabytes:g} puts={put_rate:g} {figures}", flush=True)
 
 
