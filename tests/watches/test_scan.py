@@ -44,6 +44,7 @@ def test_interrupted_scans_find_each_new_match_once(
     tmp_path, monkeypatch, max_count, time_limit_s, max_name_reads
 ):
     monkeypatch.setattr(watch_pages, "MAX_NAME_READS", max_name_reads)
+    monkeypatch.setattr(watch_pages, "MIN_FILTERED_TABLE_BYTES", max_count)
     monkeypatch.setattr(watch_pages, "_MAX_TABLE_NAMES", 3)
     queries = [create_query(number, search) for number, search in enumerate(PASSAGES.values())]
     query_pages = [QueryPage(queries[:1]), QueryPage(queries[1:])]

@@ -57,8 +57,16 @@ def select_phrase_rows(
 ) -> tuple[bytes, int] | None:
     """Like `select_rows`, for the rows whose text contains `term`, and a few others."""
 
+def build_name_filter(names: bytes, /) -> bytes:
+    """Return the 192 KiB that `select_name_rows` otherwise computes in each call."""
+
 def select_name_rows(
-    segments: tuple[memoryview, ...], names: bytes, mask: NDArray[np.uint8], row_count: int, /
+    segments: tuple[memoryview, ...],
+    names: bytes,
+    mask: NDArray[np.uint8],
+    row_count: int,
+    name_filter: bytes | None,
+    /,
 ) -> tuple[bytes, int] | None:
     """Like `select_rows`, for the rows whose text has the words of one of `names`, in any position."""
 

@@ -56,10 +56,14 @@ def match_names(text: str, names: bytes) -> bytes:
     return best_matches
 
 
-def select_name_rows(view: TermView, rows: RowSnapshot, names: bytes) -> RowSnapshot | None:
+def select_name_rows(
+    view: TermView, rows: RowSnapshot, names: bytes, name_filter: bytes | None = None
+) -> RowSnapshot | None:
     """Like `select_rows`, for the rows that have the words of some name. `match_names` decides them."""
     try:
-        selection = native.select_name_rows(view.get_segments(), names, rows.liveness, rows.row_count)
+        selection = native.select_name_rows(
+            view.get_segments(), names, rows.liveness, rows.row_count, name_filter
+        )
     except ValueError as error:
         raise InvalidRequestError(str(error)) from error
     return selection and create_snapshot(rows, *selection)

@@ -19,6 +19,8 @@ from tenbridge.terms.shard_terms import TermView
 
 # With more candidates than this, each watch selects its own rows, which reads no document twice.
 MAX_NAME_READS = 256
+# A table keeps its filter from the size of that filter on.
+MIN_FILTERED_TABLE_BYTES = 192 * 1024
 
 _RANGE_BYTES = 24
 # No word has this hash: see MARKER_COUNT in queries.h.
@@ -33,6 +35,7 @@ class _NameGroup(NamedTuple):
 
     table: bytes
     query_indexes: NDArray[np.int64]
+    name_filter: bytes | None
 
 
 class QueryPage:
@@ -83,12 +86,18 @@ def _group_names(queries: Sequence[WatchQuery]) -> Iterator[_NameGroup]:
         if (count := _count_names(table)) > _MAX_TABLE_NAMES or len(table) < count * _NAME_BYTES:
             raise ValueError(f"a table of size={len(table)} cannot hold name_count={count}")
         if len(query_indexes) + count > _MAX_TABLE_NAMES:
-            yield _NameGroup(_join_tables(tables), np.array(query_indexes, np.int64))
+            yield _create_group(tables, query_indexes)
             tables, query_indexes = [], []
         tables.append(table)
         query_indexes += [index] * count
     if tables:
-        yield _NameGroup(_join_tables(tables), np.array(query_indexes, np.int64))
+        yield _create_group(tables, query_indexes)
+
+
+def _create_group(tables: Sequence[bytes], query_indexes: list[int]) -> _NameGroup:
+    table = _join_tables(tables)
+    name_filter = native.build_name_filter(table) if len(table) >= MIN_FILTERED_TABLE_BYTES else None
+    return _NameGroup(table, np.array(query_indexes, np.int64), name_filter)
 
 
 def _count_names(table: bytes) -> int:
@@ -111,7 +120,7 @@ def _join_tables(tables: Sequence[bytes]) -> bytes:
 def _find_named_queries(
     group: _NameGroup, view: TermView, rows: RowSnapshot, reader: DocumentReader
 ) -> NDArray[np.int64]:
-    if (candidates := select_name_rows(view, rows, group.table)) is None:
+    if (candidates := select_name_rows(view, rows, group.table, group.name_filter)) is None:
         return group.query_indexes[:0]
     if candidates.live_count > MAX_NAME_READS:
         return group.query_indexes

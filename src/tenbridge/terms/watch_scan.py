@@ -30,6 +30,8 @@ T = TypeVar("T")
 
 # Each costs about 0.1 ms. Beyond them, the record's history counts as unknown.
 MAX_REPLACED_VERSIONS = 64
+# Indexing more again costs as much as it saves.
+MAX_REINDEXED_ROWS = 16
 
 _SHARD = 0
 
@@ -80,9 +82,7 @@ class WatchScan:
         rows = select_shared_rows(self.rows, self.view, share_filter)
         if not (rows := _slice_rows(rows, start_row, stop_row)).live_count:
             return
-        view = TermView(
-            tuple(each for each in self.view.parts if each.stop > start_row and each.start < stop_row)
-        )
+        view = self._select_view(rows, start_row, stop_row)
         for page in pages:
             if (last_number := page.queries[-1].number) < cursor.number:
                 continue
@@ -92,6 +92,16 @@ class WatchScan:
                 elif query.number == cursor.number:
                     yield from self._scan_query(query, view, _slice_rows(rows, cursor.next_row, stop_row))
             yield last_number + 1, 0, None
+
+    def _select_view(self, rows: RowSnapshot, start_row: int, stop_row: int) -> TermView:
+        """Every page probes each segment, so few rows get one that holds no others."""
+        if stop_row - start_row > MAX_REINDEXED_ROWS:
+            parts = self.view.parts
+            return TermView(tuple(each for each in parts if each.stop > start_row and each.start < stop_row))
+        live_rows = rows.find_live_rows(start_row).tolist()
+        return TermView(
+            (PendingRows(start_row, stop_row, 0, lambda: (live_rows, self.reader.read_records(live_rows))),)
+        )
 
     def _scan_query(
         self, query: WatchQuery, view: TermView, rows: RowSnapshot

@@ -4,21 +4,20 @@
 #include "scored_text.h"
 
 /* A lookup takes about as long as reading this many bytes of a segment's terms in sequence. */
-enum { BYTES_PER_LOOKUP = 1024, FILTER_BITS = 20, BUCKET_BITS = FILTER_BITS - 6 };
+enum { BYTES_PER_LOOKUP = 1024 };
 
 typedef struct {
     const NameTable *table;
-    uint64_t *filter;    /* A bit for the high FILTER_BITS of each key's hash */
-    uint32_t *starts;    /* For each word of `filter`, the index of its first key */
+    const NameFilter *filter;
     uint8_t *is_present; /* For each key: some segment may have it. */
 } Presence;
 
 /* The key table drops a hash's lowest bit. */
 static inline void mark_word(const Presence *presence, uint64_t hash) {
-    size_t bit = hash >> (64 - FILTER_BITS);
-    if (!(presence->filter[bit / 64] >> bit % 64 & 1)) return;
+    size_t bit = hash >> (64 - NAME_FILTER_BITS);
+    if (!(presence->filter->bits[bit / 64] >> bit % 64 & 1)) return;
     const NameTable *table = presence->table;
-    for (const NameKey *key = table->keys + presence->starts[bit / 64]; key < table->keys_end && key->hash <= (hash | 1); key++)
+    for (const NameKey *key = table->keys + presence->filter->starts[bit / 64]; key < table->keys_end && key->hash <= (hash | 1); key++)
         presence->is_present[key - table->keys] |= key->hash >> 1 == hash >> 1;
 }
 
@@ -45,7 +44,7 @@ static void mark_present_keys(const Presence *presence, Segment *segment) {
         if (presence->is_present[i]) continue;
         RowSet rows = {.row_count = SIZE_MAX, .stops_at_first = true};
         add_word_rows(&rows, segment, 1, table->keys[i].hash);
-        presence->is_present[i] = rows.count;
+        presence->is_present[i] = rows.count > 0;
     }
 }
 
@@ -118,24 +117,31 @@ static void add_rows_of_name(RowSet *rows, const NameKeys *keys, const Name *nam
     unite_rows(rows, name_rows);
 }
 
-void add_name_rows(RowSet *rows, Segment *segments, size_t segment_count, const NameTable *table) {
+void fill_name_filter(NameFilter *filter, const NameTable *table) {
+    for (size_t i = table->keys_end - table->keys; i--;) {
+        size_t bit = table->keys[i].hash >> (64 - NAME_FILTER_BITS);
+        filter->bits[bit / 64] |= UINT64_C(1) << bit % 64, filter->starts[bit / 64] = i;
+    }
+}
+
+void add_name_rows(RowSet *rows, Segment *segments, size_t segment_count, const NameTable *table, const NameFilter *filter) {
     size_t key_count = table->keys_end - table->keys, count = 0;
-    Presence presence = {table, calloc(1 << BUCKET_BITS, sizeof(uint64_t)), calloc(1 << BUCKET_BITS, sizeof(uint32_t)),
-                         calloc(key_count + 1, 1)};
+    NameFilter *own_filter = filter ? NULL : calloc(1, sizeof *own_filter);
+    if (own_filter) fill_name_filter(own_filter, table);
+    Presence presence = {table, filter ? filter : own_filter, calloc(key_count + 1, 1)};
     Occurrence *present = malloc((2 * key_count + 1) * sizeof *present);
-    if (!(rows->has_failed |= !presence.filter || !presence.starts || !presence.is_present || !present)) {
-        for (size_t i = key_count; i--;) {
-            size_t bit = table->keys[i].hash >> (64 - FILTER_BITS);
-            presence.filter[bit / 64] |= UINT64_C(1) << bit % 64, presence.starts[bit / 64] = i;
-        }
+    if (!(rows->has_failed |= !presence.filter || !presence.is_present || !present)) {
         for (size_t i = 0; i < segment_count; i++) mark_present_keys(&presence, &segments[i]);
-        for (size_t i = 0; i < key_count; i++)
-            if (presence.is_present[i] && table->keys[i].name < table->name_count) present[count++] = (Occurrence){table->keys[i].name, i};
+        const uint8_t *end = presence.is_present + key_count;
+        for (const uint8_t *next = presence.is_present; (next = memchr(next, 1, end - next)); next++) {
+            size_t index = next - presence.is_present;
+            if (table->keys[index].name < table->name_count) present[count++] = (Occurrence){table->keys[index].name, index};
+        }
         sort_occurrences(present, present + count, count);
     }
     for (NameKeys keys = {table, present, present, segments, segment_count}; count && keys.first < present + count; keys.first = keys.stop) {
         while (keys.stop < present + count && keys.stop->key == keys.first->key) keys.stop++;
         add_rows_of_name(rows, &keys, &table->names[keys.first->key]);
     }
-    free(presence.filter), free(presence.starts), free(presence.is_present), free(present);
+    free(own_filter), free(presence.is_present), free(present);
 }

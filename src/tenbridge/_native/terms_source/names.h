@@ -99,5 +99,14 @@ bool match_names(const Text *text, const NameTable *table, uint8_t *matches);
 
 /* name_lookups.c */
 
-/* Adds the rows that have every required word of some name, in any position. */
-void add_name_rows(RowSet *rows, Segment *segments, size_t segment_count, const NameTable *table);
+enum { NAME_FILTER_BITS = 20, NAME_BUCKET_COUNT = 1 << (NAME_FILTER_BITS - 6) };
+
+typedef struct {
+    uint64_t bits[NAME_BUCKET_COUNT];   /* A bit for the high NAME_FILTER_BITS of each key's hash */
+    uint32_t starts[NAME_BUCKET_COUNT]; /* For each element of `bits`, the index of its first key */
+} NameFilter;
+
+/* `filter` must be zeroed. */
+void fill_name_filter(NameFilter *filter, const NameTable *table);
+/* Adds the rows that have every required word of some name, in any position. `filter` may be NULL. */
+void add_name_rows(RowSet *rows, Segment *segments, size_t segment_count, const NameTable *table, const NameFilter *filter);

@@ -276,14 +276,26 @@ PyObject *bind_select_phrase_rows(PyObject *Py_UNUSED(module), PyObject *argumen
     return finish_selection(&lookup);
 }
 
+PyObject *bind_build_name_filter(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    Span content;
+    NameTable names;
+    if (!PyArg_ParseTuple(arguments, "y#", &content.data, &content.size)) return NULL;
+    if (!REQUIRE(open_name_table(&names, content), "names is not a valid table")) return NULL;
+    PyObject *result = PyBytes_FromStringAndSize(NULL, sizeof(NameFilter));
+    if (result) fill_name_filter(memset(PyBytes_AS_STRING(result), 0, sizeof(NameFilter)), &names);
+    return result;
+}
+
 PyObject *bind_select_name_rows(PyObject *Py_UNUSED(module), PyObject *arguments) {
     Lookup lookup;
-    Span visible_fields;
+    Span filter;
     NameTable names;
-    if (!start_lookup(arguments, &lookup, &visible_fields)) return NULL;
-    if (!REQUIRE(open_name_table(&names, lookup.values), "names is not a valid table")) return finish_lookup(&lookup, NULL);
+    if (!start_lookup(arguments, &lookup, &filter)) return NULL;
+    if (!REQUIRE(open_name_table(&names, lookup.values), "names is not a valid table") ||
+        !REQUIRE(!filter.data || filter.size == sizeof(NameFilter), "filter has %zu bytes", filter.size))
+        return finish_lookup(&lookup, NULL);
     PyThreadState *thread = PyEval_SaveThread();
-    add_name_rows(&lookup.rows, lookup.segments, PyTuple_GET_SIZE(lookup.contents), &names);
+    add_name_rows(&lookup.rows, lookup.segments, PyTuple_GET_SIZE(lookup.contents), &names, (const NameFilter *)filter.data);
     finish_row_set(&lookup.rows);
     PyEval_RestoreThread(thread);
     return finish_selection(&lookup);
