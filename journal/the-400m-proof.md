@@ -32,3 +32,13 @@ The 162 nodes have three to six vCPUs each.
 | 3,000 | 80 / 280; in a migration 95 / 400 | 0.3% |
 
 The tail comes from sets with a machine that loses half of its CPU time: they have 83% of their cores left, so bursts queue there. The load takes 8 minutes, and 13 until indexed. A migration at 1,000 queries/s takes 8.
+
+## The question
+
+Does the `consortium` profile carry 3,000 queries/s at a p99 of 100 ms, and if not, which rate does it carry, and which stage prevents more? Does it hold through four dead nodes, twice the peak rate, a power loss and a partition?
+
+One machine cannot answer: it holds 30M documents, and 40 sites overload it at 700 queries/s. The 40M run had all sites but cheap scans, and the three-site run full nodes but no fan-out.
+The tail is the product of both. The smallest cluster is the sizing guide's: 203 machines with 856 vCPUs, a driver, and a second driver in case the first one's host is busy.
+The machines have 24 GB of free disk, so a node gets at most 11M documents instead of 13M, and `--max-utilization 0.62` keeps the total. The scripts were [rehearsed](faults-on-separate-machines.md) on 24 vCPUs.
+
+A second prediction comes from `benchmarks.simulation`: with the steal of the 40M run, the sites alone have a p99 of 94 to 99 ms at 300 queries/s and 113 to 148 at 1,000. The gateway and HTTP add 8 to 12 ms.
