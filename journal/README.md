@@ -42,6 +42,7 @@ The causes of fixed bugs are in [`bugs/`](bugs/README.md).
 - [The gateway's cost per search](gateway-cost.md)
 - [Overload of a gateway's event loop](gateway-overload.md)
 - [One gateway address, several processes](gateway-processes.md)
+- [Reads by row share jobs](grouped-reads.md)
 - [Training the hashed encoder](hashed-encoder-training.md)
 - [Hashed encoder: features, pooling and the model file](hashed-encoder.md)
 - [Bounding the HTTPS server](http-limits.md)

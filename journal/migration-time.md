@@ -64,6 +64,33 @@ ended after 12 minutes. A migration at 500 queries/s took 403 s, at a p99 of 215
 Each worker has at most four threads, and a build's last third runs on one node. The AVX2 kernel then scored one vector per pass over the codebook; with four, an assignment takes 58 instead of 80 µs.
 Nothing here was measured at 400M.
 
+## Slow machines
+
+At 40M documents, the last 99 s of a migration were one build on a machine that had lost 58% of its CPU time, and the last site to re-embed had two such machines. Each replica embedded a fixed third, and the last node always built.
+
+| Option | Verdict |
+|---|---|
+| Ownership of blocks by measured speed | Not built: all replicas would have to agree on the weights, and again when they change |
+| **A replica that has finished its own blocks embeds another owner's from the end** | No new message: the owner asks its peers for a block before it embeds it anyway. One peer helps per shard, because an owner skips a peer after an empty reply. |
+| Move a running build | Not built: it would lose the codebook, or need a format for half-built segments |
+| Let the node that embedded the most rows build | Not built: a load has no such count |
+| **A node whose hypervisor withheld over 25% in the last 20 s ranks below all others as the builder** | One flag in two replies. It is constant during a build, so the order stays total and nobody abandons a nearly finished build. |
+
+One site with 2M documents on three nodes, without searches, on a 32-core machine with a load of 40 to 50. One worker was stopped for 160 of every 200 ms until the last row was embedded. One run each:
+
+| | Re-embedding, s | Workers' core-seconds in it |
+|---|---|---|
+| c413f57c | 48.1 | 21.6, 22.3, 21.7 |
+| With the help of peers | 14.6 | 24.4, 23.8, 5.4 |
+| Either, without a stopped worker: two runs each | 15.1, 13.0; 10.0, 13.6 | Equal on all three |
+
+**The choice of the builder was not measured by itself,** since one machine cannot withhold time from one node. It does not help if all three machines are slow, or if the builder's becomes so later.
+
+Not built: copying term segments. A row's terms cost about 30 µs on each replica, and the copies would save two of them, about a tenth of a load's 625 µs of CPU per document at 400M. Replicas cut their term segments at different rows, and a put waits
+for that index, so a slow builder would delay the whole set's writes.
+
+In a build of 1.9M rows with AVX-512, assigning rows to lists took 111 of 143 core-seconds, and calibration 20. The serial rest took 12 s, half of it in training. So more threads than four, or a parallel writer of the postings, would save a large build about half a minute; neither was tried.
+
 ## The build as implemented
 
 ### A new version
@@ -71,9 +98,9 @@ Nothing here was measured at 400M.
 1. The site commits the coordinator's signed rollout record in shard 0, and then in its other shards.
 2. Each node opens an empty index. Every live row without a vector is *missing*.
 3. A shard's replicas own blocks of 2,048 rows in rotation. The owner embeds a block, and the others copy
-   the vectors. If the owner is silent for 4 s or makes no progress for 10 s, the next replica takes over. Progress survives restarts, and a
+   the vectors. If the owner is silent for 4 s or makes no progress for 10 s, the next replica takes over. A replica that has finished its own blocks embeds a slower owner's from the end. Progress survives restarts, and a
    build waits, saying so in `status`, while it would leave less than 256 MiB of disk.
-4. Of the nodes with equal shards, the last builds the search structures, and the others assign a share of its rows to
+4. Of the nodes with equal shards, the last whose machine is not slow builds the search structures, and the others assign a share of its rows to
    lists and then copy its file. It never waits for them. A node builds its own if that peer fails, lags, or built before this node's last erasure.
 5. The site is ready when every replica that can serve is complete, those are a majority of each shard, and
    its live gateways have loaded the model. A gateway that cannot store it while another has, or a replaced node that still copies the active

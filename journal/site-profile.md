@@ -2,6 +2,23 @@
 
 Current figures are in [large-site.md](../docs/performance/large-site.md). Every run was made once.
 
+## At c413f57c
+
+The first run at this size with the capped Python threads. Seed 17, six nodes, nine gateways, no stalls, CPython 3.13, on a 32-core EPYC virtual machine with AVX2, and with a probe of the event loops in every server.
+
+**It had two flaws.** Our timeout ended the load after about 12 minutes, so the site held somewhat fewer than 30M documents; we did not record how many. And the host withheld up to ten cores, against none in the earlier runs. The last index build ended 354 s after a restart.
+
+| Queries/s | Seconds | p50, ms | Misses | Cores: nodes, gateways, idle, withheld |
+|---|---|---|---|---|
+| 1,000 | 15 | 52 | 3.9% | 9.3, 3.2, 17.5, 2.5 |
+| 1,500 | 15 | 328 | 22% | 12.0, 3.8, 12.4, 5.4 |
+| 2,000 | 15 | - | 73% | 10.8, 3.7, 9.9, 10.3 |
+| 3,000 | 15 | - | 73% | 12.6, 4.7, 9.4, 6.6 |
+| 1,000, in a migration | 440 | 207 | 11% | 10.7, 3.0, 11.2, 6.2; workers 2.8 |
+
+No response broke a promise. The migration had not ended when we stopped it. The nodes' time in it was 56% scans, 19% kernel, 14% Python and 4% RocksDB.
+**So the cap had not removed the convoy;** [grouped-reads.md](grouped-reads.md) has its cause. A window with the exchanges of a consortium was lost too, because that benchmark first tried to complete the load.
+
 ## Bursts with 30M documents
 
 Six nodes, eight gateways and seed 3, with the method of [burst-cost.md](burst-cost.md): variants take turns each second, with one burst per second.

@@ -17,7 +17,7 @@ from tenbridge.gateway.search import batching, document_fetch, engine, sites, tu
 from tenbridge.gateway.search.scatter import Scatter
 from tenbridge.gateway.search.sites import SiteRoutes
 from tenbridge.node.builds import term_indexing
-from tenbridge.node.search import costs
+from tenbridge.node.search import costs, row_reads
 from tenbridge.node.search.backups import BackupRequests
 from tenbridge.node.search.router import SiteSearch
 from tenbridge.node.state import backlog
@@ -162,3 +162,8 @@ def set_sync_time(duration_s: float) -> None:
 def hedge_running_scans() -> None:
     """Hedge after a multiple of the typical service time, whatever the scan's CPU time."""
     del SiteSearch.compute_hedge_delay, SiteSearch.compute_useful_hedge_time
+
+
+def read_rows_separately() -> None:
+    """Every read by row has a job of its own (journal/grouped-reads.md)."""
+    row_reads.MAX_SHARED_REQUEST_ROWS = -1

@@ -169,5 +169,5 @@ def test_reads_that_wait_for_the_disk_hold_no_scan_thread(indexed_shards, monkey
             is_released.set()
 
     use_scan_threads(monkeypatch)
-    monkeypatch.setattr("tenbridge.node.search.service.read_live_rows", lambda *_: read_slowly())
+    monkeypatch.setattr("tenbridge.node.search.row_reads._read_requests", lambda *_: read_slowly())
     asyncio.run(run_search())

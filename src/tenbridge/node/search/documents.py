@@ -1,20 +1,17 @@
 """The documents that a reply carries with its hits."""
 
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator
 from typing import TypeVar
 
 import msgspec
 
-from tenbridge.errors import UnavailableError
 from tenbridge.index.hits import list_hit_rows, split_hit_block
 from tenbridge.limits import MAX_K, MAX_RESPONSE_DOCUMENT_BYTES
-from tenbridge.node.state.shards import LocalShards
 from tenbridge.protocol.chunk_ids import OWN_CASE_SOURCE
 from tenbridge.protocol.documents import Document, decode_document
 from tenbridge.protocol.search import BatchHits, QueryBatch
 from tenbridge.storage.cases import CASE_FIELD, Group, get_group
-from tenbridge.storage.document_store import DocumentStore
-from tenbridge.terms.matching import ShardRow, Steps
+from tenbridge.terms.matching import ShardRow
 from tenbridge.terms.release import release_document
 from tenbridge.terms.scan import ShardScan
 
@@ -81,38 +78,14 @@ def read_hit_documents(
 ) -> Iterator[tuple[str, bytes]]:
     """`released_fields` is None for the own site."""
     hit_rows = list_hit_rows(block)
-    records = _read_in_steps(hit_rows, lambda shard, rows: scan.readers[shard].read_records(rows))
+    records = read_in_steps(hit_rows, lambda shard, rows: scan.readers[shard].read_records(rows))
     for (shard, row), record in zip(hit_rows, records, strict=True):
         if released_fields is not None:
             record = _encode(release_document(decode_document(record), released_fields))
         yield scan.snapshots[shard].get_id(row).decode(), record
 
 
-def read_live_rows(local: LocalShards, shard_rows: list[ShardRow]) -> Steps[list[bytes | None]]:
-    """Return the steps that serve `READ_ROWS`. Raises UnavailableError if another replica must answer."""
-    for shard, row in shard_rows:
-        replica = local.get_replica(shard)
-        # A replica that has not caught up may hold the rows of an earlier generation.
-        if row >= replica.rows.row_count or not replica.log.is_caught_up:
-            raise UnavailableError(f"shard={shard} has not applied row={row}")
-    return _read_within_limit(
-        {shard: replica.state.store for shard, replica in local.replicas.items()}, shard_rows
-    )
-
-
-def _read_within_limit(
-    stores: Mapping[int, DocumentStore], shard_rows: list[ShardRow]
-) -> Steps[list[bytes | None]]:
-    records, remaining_bytes = [], MAX_REPLY_DOCUMENT_BYTES
-    for record in _read_in_steps(shard_rows, lambda shard, rows: stores[shard].read_live_records(rows)):
-        if (remaining_bytes := remaining_bytes - len(record or b"")) < 0:
-            break
-        records.append(record)
-        yield
-    return records
-
-
-def _read_in_steps(shard_rows: list[ShardRow], read_rows: Callable[[int, list[int]], list[T]]) -> Iterator[T]:
+def read_in_steps(shard_rows: list[ShardRow], read_rows: Callable[[int, list[int]], list[T]]) -> Iterator[T]:
     """Yield the records in the order of `shard_rows`, with one read per shard and step."""
     for start in range(0, len(shard_rows), HITS_PER_READ):
         step_rows = shard_rows[start : start + HITS_PER_READ]

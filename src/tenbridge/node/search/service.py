@@ -11,17 +11,16 @@ from tenbridge.background_budget import BackgroundBudget
 from tenbridge.clock import read_clock
 from tenbridge.config import Consortium
 from tenbridge.errors import InvalidRequestError, OverloadedError
-from tenbridge.executor import Job
 from tenbridge.fanout.routing import MIN_SHARD_HEDGE_DELAY_S, create_hedge_policy
 from tenbridge.index.hits import clear_hit_rows
 from tenbridge.loop_lag import LoopLagMeter
 from tenbridge.node.search.auditing import AuditedSearch, record_foreign_batch
 from tenbridge.node.search.backups import BackupRequests
-from tenbridge.node.search.documents import read_live_rows
 from tenbridge.node.search.local import LocalSearcher
 from tenbridge.node.search.merging import append_empty_queries
 from tenbridge.node.search.readiness import ReadinessMonitor
 from tenbridge.node.search.router import DEADLINE_FRACTION, ShardRoutes
+from tenbridge.node.search.row_reads import RowReader
 from tenbridge.node.state.policy import PolicyService
 from tenbridge.node.state.rollout import SiteControl
 from tenbridge.node.state.shards import LocalShards
@@ -45,7 +44,6 @@ from tenbridge.protocol.search import (
 )
 from tenbridge.protocol.versions import Signed
 from tenbridge.transport.network import IncomingCall, Network
-from tenbridge.transport.server import translate_error
 
 # Bounds the queue in the sockets, where a request's deadline does not run. Without it, an overloaded node
 # answers only requests that their callers have given up (journal/search-path.md).
@@ -92,7 +90,7 @@ class SearchService:
         network.register_callback(
             PING_SEARCH, lambda call, _: call.reply(PingReply(self._readiness.is_catching_up()))
         )
-        network.register_callback(READ_ROWS, self._read_rows)
+        network.register_callback(READ_ROWS, RowReader(shards, searcher.row_executor, site.name).start_read)
         network.register_callback(GET_SEARCH_COUNTERS, lambda call, _: call.reply(searcher.counters))
 
     def _count_request(self) -> None:
@@ -205,17 +203,6 @@ class SearchService:
         if not request.shards or not self._shards.replicas.keys() >= set(request.shards):
             raise InvalidRequestError(f"this node does not host shards={request.shards}")
         call.on_cancel = self._searcher.start_search(request, call.deadline, call.reply)
-
-    def _read_rows(self, call: IncomingCall, shard_rows: list[tuple[int, int]]) -> None:
-        def send_records(result: list[bytes | None] | Exception, queue_delay_s: float) -> None:
-            if isinstance(result, Exception):
-                call.fail(translate_error(READ_ROWS.name, result))
-            else:
-                call.reply(result)
-
-        job = Job(read_live_rows(self._shards, shard_rows), self._site_name, call.deadline, send_records)
-        call.on_cancel = job.cancel
-        self._searcher.row_executor.submit_job(job)
 
     def _find_newer_record(self, request: SiteRequest) -> Signed | None:
         """The gateway's site may have missed a change of the members, which keeps the active version."""
