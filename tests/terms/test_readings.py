@@ -359,3 +359,48 @@ def test_query_has_fewer_keys_than_bytes(unit):
     units = (unit.replace("1234", f"{index:04}") for index in range(MAX_QUERY_BYTES // len(unit)))
     identifiers = find_identifiers("".join(units))
     assert len(identifiers.hashes) + len(identifiers.possible_hashes) <= MAX_QUERY_BYTES
+
+
+@pytest.mark.parametrize(
+    ("left", "right"),
+    [
+        ("Smith-Jones", "SmithJones"),
+        ("Nordvik SA", "Nordvik S. A."),
+        ("paid €250,000", "paid €250k"),
+        ("EUR 2.000.000,00", "EUR 2m"),
+    ],
+)
+def test_joined_or_abbreviated_term_is_a_possible_match(left, right):
+    assert classify_term(left, right) == classify_term(right, left) == POSSIBLE
+
+
+@pytest.mark.parametrize(
+    ("identifier", "spelling"),
+    [
+        ("+54 9 11 2345-6789", "011 15-2345-6789"),
+        ("0351 15 234-5678", "+54 9 351 234-5678"),
+        ("+375 29 491-19-11", "80294911911"),
+        ("8 029 491-19-11", "+375294911911"),
+        ("6581234567", "8123 4567"),
+        ("11773016-11111018", "HU42117730161111101800000000"),
+        ("192.168.1.10", "192.168.001.010"),
+        ("192.168.001.010", "192.168.1.10"),
+    ],
+)
+def test_national_or_padded_identifier_is_a_possible_match(identifier, spelling):
+    assert (
+        classify_query(f"from {identifier} today", spelling)
+        == classify_term(identifier, spelling)
+        == POSSIBLE
+    )
+
+
+@pytest.mark.parametrize(
+    ("term", "text"), [("1,250,000", "250k"), ("250,000,500", "250k"), ("ODWYER", "O Dwyers")]
+)
+def test_respelling_keeps_the_value(term, text):
+    assert classify_term(term, text) == MISS
+
+
+def test_acute_accent_is_an_apostrophe():
+    assert classify_term("ODWYER", "O´Dwyer") == HIT

@@ -10,6 +10,7 @@ from tenbridge.encoder.folding import fold_text
 from tenbridge.protocol.api import Notice, SearchRequest
 from tenbridge.terms.conditions import VALUE_KINDS, FieldKinds, has_only_dates, split_field_kinds
 from tenbridge.terms.filters import list_conditions, parse_scalar
+from tenbridge.terms.respellings import respell_identifier, respell_term
 from tenbridge.terms.syntax import find_operators, find_quoted_phrases, has_unquoted_words, has_wildcard
 from tenbridge.terms.text import Identifiers, find_identifiers
 
@@ -103,11 +104,12 @@ def explain_possible_matches(
         spellings = " or ".join(map(repr, identifiers.spellings[:_MAX_QUOTED_IDENTIFIERS]))
         if not 0 < len(identifiers.spellings) <= _MAX_QUOTED_IDENTIFIERS:
             spellings = "an identifier of the query"
-        yield _create_possible_match(holder_sites, f"may hold {spellings} in another form. {_SPELLING_HINT}")
+        hint = _create_hint([each for typed in identifiers.spellings for each in respell_identifier(typed)])
+        yield _create_possible_match(holder_sites, f"may hold {spellings} in another form. {hint}")
     if not any(possible_conditions.values()):
         return
     causes = [
-        f"may contain the term {reprlib.repr(term)} in another form. {_SPELLING_HINT}"
+        f"may contain the term {reprlib.repr(term)} in another form. {_create_hint(respell_term(term))}"
         for term in request.terms or ()
     ]
     causes += [
@@ -117,7 +119,7 @@ def explain_possible_matches(
         for field_name, _ in list_conditions(request)
     ]
     causes += [
-        f"may hold {identifier!r} in another form. {_SPELLING_HINT}"
+        f"may hold {identifier!r} in another form. {_create_hint(respell_identifier(identifier))}"
         for identifier in request.identifiers or ()
     ]
     for index, cause in enumerate(causes):
@@ -134,6 +136,12 @@ def explain_unscored_query(request: SearchRequest) -> Iterator[Notice]:
             "For a name, require the words as a phrase: in quotes in the console and on the command line, "
             "or else in terms.",
         )
+
+
+def _create_hint(respellings: list[str]) -> str:
+    return (
+        f"Try {' and '.join(map(repr, respellings[:3]))}. {_SPELLING_HINT}" if respellings else _SPELLING_HINT
+    )
 
 
 def _create_possible_match(sites: Iterable[str], cause: str) -> Notice:

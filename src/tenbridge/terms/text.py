@@ -16,6 +16,7 @@ from typing import NamedTuple
 
 from tenbridge._native import terms as native
 from tenbridge.encoder.folding import get_folding_table, list_variants
+from tenbridge.terms.respellings import respell_identifier, respell_term
 
 # (hash, start, stop), where `text[start:stop]` is the spelling.
 SourceKey = tuple[int, int, int]
@@ -47,6 +48,9 @@ def find_identifiers(query: str) -> Identifiers:
     if not spellings:
         return _NO_IDENTIFIERS
     hashes = array("Q", native.find_identifiers(query, get_folding_table(), True))[::3]
+    for spelling in dict.fromkeys(spellings.values()):
+        for respelling in respell_identifier(spelling):
+            hashes.extend([value for value, _, _ in locate_identifiers(respelling)][:1])
     possible_hashes = tuple([value for value in dict.fromkeys(hashes) if value not in spellings])
     return Identifiers(tuple(dict.fromkeys(spellings.values())), tuple(spellings), possible_hashes)
 
@@ -68,7 +72,7 @@ def hash_term(term: str) -> tuple[int, ...]:
 
 def hash_possible_term(term: str) -> tuple[int, ...]:
     """Like `hash_term`, with the uncertain readings too. Return nothing if `term` has none."""
-    values = _hash_readings(term, is_possible=True)
+    values = join_terms([_hash_readings(term, is_possible=True), *map(hash_term, respell_term(term))])
     return () if values == hash_term(term) else values
 
 
