@@ -40,6 +40,20 @@ def export_rows(page, button_name):
     return download.value.suggested_filename, list(csv.DictReader(io.StringIO(content, newline="")))
 
 
+def test_export_of_an_identifier_has_only_its_holders(cluster, open_console):
+    documents = [{"id": f"holder-{index}", "text": "paid to 4821 3907"} for index in range(12)]
+    cluster.create_client("site-00", "loader").put_documents(documents)
+    page = open_console("site-00", "analyst")
+    submit_query(page, "account 48213907")
+    click_button(page, "Relevant")
+    expect(marked_button := page.locator("[aria-pressed=true]")).to_have_count(1)
+    click_button(page, "Show more")
+    expect(page.get_by_text("Showing 12 of 12 documents")).to_be_visible()
+    expect(marked_button).to_have_count(1)
+    rows = export_rows(page, "Export all holders")[1]
+    assert sorted(row["id"] for row in rows) == sorted(each["id"] for each in documents)
+
+
 def test_pages_and_the_export_list_every_hit_once(cluster, open_console):
     page = open_console("site-00", "analyst")
     submit_query(page, '"cash deposits"')

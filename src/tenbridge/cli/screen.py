@@ -135,6 +135,8 @@ def screen_customers(
         progress.remove_file()
     if failures or problems:
         remedy = "Repeat the command with --resume." if failures else "Correct those rows."
+        if failures and not purpose and "refused" in screener.failures.values():
+            remedy += " A bank that refuses may require --purpose."
         print_diagnostic(f"error: the screening is incomplete, so further matches may exist. {remedy}")
         raise typer.Exit(1)
 

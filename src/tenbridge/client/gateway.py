@@ -91,7 +91,7 @@ _SEARCH_OVERHEAD = 64
 def search(
     session: Session,
     /,
-    query: str,
+    query: str = "",
     k: int = 10,
     *,
     min_coverage: float | None = None,
@@ -113,7 +113,7 @@ def search(
 
     Check `missing_sites`: those sites were not searched. Too many raise InsufficientCoverageError.
     Every hit contains all `terms` and matches `filter`, such as `{"amount": {"gte": 9000}}`. It contains
-    none of `exclude_terms`, and holds one of `names` or `identifiers`, if those are given.
+    none of `exclude_terms`, and holds one of `names` or `identifiers`, which need no `query`.
     For the next page, repeat the call with the response's `next_cursor`, until that is None.
     """
     request = SearchRequest(

@@ -11,7 +11,9 @@ if TYPE_CHECKING:
     from tenbridge.client.gateway import AsyncClient, Client
 
 
-def search_pages(client: "Client", /, query: str, k: int = MAX_K, **options: Any) -> Iterator[SearchResponse]:
+def search_pages(
+    client: "Client", /, query: str = "", k: int = MAX_K, **options: Any
+) -> Iterator[SearchResponse]:
     """Yield each page of `search`. `k` is halved while a page's documents exceed the limit of a response.
 
     A site's hits are complete unless it is in the `missing_sites` of the last page.
@@ -31,7 +33,7 @@ def search_pages(client: "Client", /, query: str, k: int = MAX_K, **options: Any
 
 
 async def search_pages_async(
-    client: "AsyncClient", /, query: str, k: int = MAX_K, **options: Any
+    client: "AsyncClient", /, query: str = "", k: int = MAX_K, **options: Any
 ) -> AsyncIterator[SearchResponse]:
     """Like `Client.search_pages`."""
     options = _copy_iterators(options)

@@ -49,11 +49,11 @@ export function createPagingControls(request, firstPage, { onResponse, onRestart
     updateControls();
   }
 
-  async function exportAll() {
-    let all = response;
+  /** `all` has the pages of `search` so far. */
+  async function exportAll(search, all) {
     for (let k = EXPORT_PAGE_SIZE; all.next_cursor && container.isConnected; ) {
       setChildren(status, createText("p.muted", `Exporting: ${formatCount(all.hits.length, "hit")} so far…`));
-      const body = { ...request, k, cursor: all.next_cursor, timeout_ms: EXPORT_TIMEOUT_MS };
+      const body = { ...search, k, cursor: all.next_cursor, timeout_ms: EXPORT_TIMEOUT_MS };
       try {
         all = joinPages(all, await callApi("v1/search", { body }));
       } catch (error) {
@@ -62,6 +62,11 @@ export function createPagingControls(request, firstPage, { onResponse, onRestart
       }
     }
     if (container.isConnected) exportHits(all);
+  }
+
+  async function exportHolders() {
+    const search = { ...request, identifiers: firstPage.identifiers };
+    await exportAll(search, await callApi("v1/search", { body: search }));
   }
 
   function exportHits(exported) {
@@ -81,11 +86,14 @@ export function createPagingControls(request, firstPage, { onResponse, onRestart
   const hasCondition = request.terms || request.names || Object.keys(request.filter ?? {}).some((key) => key !== "site");
   const moreButton = createAction("Show more", showMore);
   const exportButton = createAction("Export shown hits", () => exportHits(response));
-  const exportAllButton = createAction("Export all hits", exportAll);
+  const exportAllButton = createAction("Export all hits", () => exportAll(request, response));
+  // With names, a hit could hold one of them instead of an identifier.
+  const hasHolders = firstPage.identifier_hits?.length > 0 && !request.names;
+  const exportHoldersButton = hasHolders && createAction("Export all holders", exportHolders);
 
   function updateControls() {
     const hasMore = Boolean(response.next_cursor);
-    setChildren(buttons, hasMore && moreButton, exportButton, hasMore && hasCondition ? exportAllButton : null);
+    setChildren(buttons, hasMore && moreButton, exportButton, hasMore && hasCondition ? exportAllButton : null, exportHoldersButton);
   }
 
   updateControls();
