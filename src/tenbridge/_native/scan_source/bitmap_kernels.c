@@ -27,7 +27,7 @@ static void translate_codes_portable(const uint8_t *codes, size_t count, const u
 static void add_levels_portable(const uint64_t *bitmap, size_t word_count, const uint8_t *entries, uint8_t *levels) {
     for (; word_count--; bitmap++, levels += WORD_ROWS) {
         prefetch_ahead(bitmap);
-        for (uint64_t bits = *bitmap; bits; bits &= bits - 1) levels[__builtin_ctzll(bits)] += *entries++;
+        for (uint64_t bits = *bitmap; bits; bits &= bits - 1) add_level(&levels[__builtin_ctzll(bits)], *entries++);
     }
 }
 
@@ -156,7 +156,7 @@ AVX2 static void add_levels_avx2(const uint64_t *bitmap, size_t word_count, cons
                                            _mm_load_si128((const __m128i *)high_expansions[word >> shift >> 8 & 255]));
             size_t offset = shift ? __builtin_popcountll(word << (WORD_ROWS - shift)) : 0;
             __m128i expanded = _mm_shuffle_epi8(_mm_loadu_si128((const __m128i *)(entries + offset)), shuffle);
-            _mm_storeu_si128((__m128i *)levels, _mm_add_epi8(_mm_loadu_si128((const __m128i *)levels), expanded));
+            _mm_storeu_si128((__m128i *)levels, _mm_adds_epu8(_mm_loadu_si128((const __m128i *)levels), expanded));
         }
         entries += __builtin_popcountll(word);
     }
@@ -232,7 +232,7 @@ AVX512 static void add_levels_avx512(const uint64_t *bitmap, size_t word_count, 
             __m512i values = _mm512_loadu_si512(entries), sums = _mm512_loadu_si512(levels);
             /* On Zen 4 and 5, the zeroing form waits for the previous value of its output register. */
             values = _mm512_mask_expand_epi8(values, bits, values);
-            _mm512_storeu_si512(levels, _mm512_mask_add_epi8(sums, bits, sums, values));
+            _mm512_storeu_si512(levels, _mm512_mask_adds_epu8(sums, bits, sums, values));
             entries += __builtin_popcountll(bits);
         }
     }

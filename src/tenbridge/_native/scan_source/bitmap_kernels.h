@@ -23,7 +23,7 @@ typedef struct {
 typedef struct {
     /* Outputs the table's entry for each code. It reads and writes up to WORD_ROWS bytes beyond `count`. */
     void (*translate_codes)(const uint8_t *codes, size_t count, const uint8_t table[IMPACT_CODE_COUNT], uint8_t *entries);
-    /* Adds consecutive `entries` to the levels of the set bits, and reads up to WORD_ROWS more. The sums must fit. */
+    /* Adds consecutive `entries` to the levels of the set bits, and reads up to WORD_ROWS more. The sums saturate. */
     void (*add_levels)(const uint64_t *bitmap, size_t word_count, const uint8_t *entries, uint8_t *levels);
     /* Outputs `first` for each row of at least the positive `min_level`, with its offset added to the row. Clears
      * the levels, and returns the number of matches. The output needs one spare element. */
@@ -38,6 +38,11 @@ typedef struct {
     /* Refining one match costs as much as a pass over the levels of this many rows. */
     size_t rows_per_match;
 } BitmapKernels;
+
+static inline void add_level(uint8_t *sum, uint8_t level) {
+    unsigned total = *sum + level;
+    *sum = total | -(total >> 8);
+}
 
 /* For the instruction set of `kernels`. */
 const BitmapKernels *get_bitmap_kernels(void);

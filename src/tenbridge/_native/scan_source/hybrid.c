@@ -30,6 +30,8 @@ static const float MAX_VECTOR_NORM = 1.001f;
 /* A sketch's margin is sqrt(-2 * this * log(miss_share)) deviations: 2.3 at the default, which 1% of the errors exceed.
  * Most hits are well above the k-th score, so far fewer are missed. */
 static const float SKETCH_MISS_EXPONENT = 0.72f;
+/* If the bound rises by less than this, a skipped hit would need both of its scores within that margin. */
+static const float IGNORED_SPREADS = 0.25f;
 
 /* The constants below decide where time is spent. A match's cost includes its sketch. */
 static const float BYTE_COST = 0.25e-9f, MATCH_COST = 40e-9f;
@@ -228,7 +230,8 @@ static void score_remaining_rows(Search *search) {
         if ((!count || scored_count) && complete_dense_search(search)) continue;
         if (!count) {
             /* A partial search's bound can have been lower than the one that replaced it. */
-            if (find_required_score(search, queue->dense_bound) >= search->skipped_score) return;
+            float tolerance = search->index->miss_share ? IGNORED_SPREADS * search->dense_spread : 0;
+            if (find_required_score(search, queue->dense_bound - tolerance) >= search->skipped_score) return;
             scan_parts(search);
         } else if (!scored_count || !lower_costly_bound(search, 0)) {
             size_t size = clamp_value(select_maximum(2 * scored_count, search->ranking->limit), MIN_ROUND_SIZE, MAX_ROUND_SIZE);
@@ -264,7 +267,6 @@ SearchStatus rank_hybrid(const HybridIndex *index, const LexicalQuery *query, Ra
         return SEARCH_OUT_OF_MEMORY;
     terms->parts = index->parts, terms->part_count = index->part_count, terms->lists = (PostingList *)workspace->lists.data;
     prepare_terms(terms, query);
-    search.chunk->level_step = terms->level_step;
     queue->terms = terms, queue->ranking = ranking, queue->scored_count = queue->checked_count = queue->live_count = 0;
     queue->dense_bound = MAX_VECTOR_NORM * compute_norm(ranking->query, index->vectors->dimension);
     queue->sketch_range_count = 0;

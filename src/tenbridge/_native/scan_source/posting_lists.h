@@ -23,7 +23,6 @@ typedef struct {
 /* What one query term adds to a row, by impact code. */
 typedef struct {
     uint32_t values[IMPACT_CODE_COUNT];
-    uint8_t levels[IMPACT_CODE_COUNT]; /* The scores of `values`, rounded up to 8 bits. */
 } TermScores;
 
 /* One query term's postings in one part. */

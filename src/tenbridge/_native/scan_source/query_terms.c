@@ -3,18 +3,6 @@
 /* Each term's score may be rounded up. */
 enum { MAX_SCORE = UINT16_MAX - MAX_QUERY_TERMS };
 
-/* The levels of a row add up within 8 bits, if its scores add up to at most `max_score`. */
-static void compute_levels(QueryTerms *terms, uint32_t max_score) {
-    /* Rounding adds at most one level per term, and one in all for the inverse. */
-    terms->level_step = max_score / (UINT8_MAX - 1 - terms->present_count) + 1;
-    float inverse_step = 1.00001f / terms->level_step;
-    for (size_t rank = 0; rank < terms->present_count; rank++) {
-        TermScores *scores = &terms->scores[terms->order[rank]];
-        for (size_t code = 0; code < IMPACT_CODE_COUNT; code++)
-            scores->levels[code] = (int32_t)((int32_t)(scores->values[code] >> SCORE_SHIFT) * inverse_step) + 1;
-    }
-}
-
 void prepare_terms(QueryTerms *terms, const LexicalQuery *query) {
     terms->term_count = query->term_count, terms->present_count = 0;
     find_lists(terms->parts, terms->part_count, query->terms, query->term_count, terms->lists);
@@ -44,5 +32,5 @@ void prepare_terms(QueryTerms *terms, const LexicalQuery *query) {
         for (; rank && gains[terms->order[rank - 1]] < gains[term]; rank--) terms->order[rank] = terms->order[rank - 1];
         terms->order[rank] = term;
     }
-    compute_levels(terms, terms->max_score = max_score);
+    terms->max_score = max_score;
 }

@@ -19,7 +19,6 @@ typedef struct {
     size_t present_count;
     float score_step;    /* What one integer step of a lexical score adds to a hybrid score. */
     uint32_t max_score;  /* No row has more steps. */
-    uint32_t level_step; /* The steps in one level of `TermScores`. */
     TermScores scores[MAX_QUERY_TERMS];
 } QueryTerms;
 

@@ -167,12 +167,18 @@ void sum_lists(RowChunk *chunk, PostingList *const *read_lists, size_t list_coun
     chunk->match_count = count;
 }
 
-static void add_levels(RowChunk *chunk, const PostingList *list, Cursor *cursor, uint32_t start, uint32_t stop) {
+/* Outputs each impact code's score in units of `level_step`, rounded up, and at most UINT8_MAX. */
+static void compute_levels(const TermScores *scores, uint32_t level_step, uint8_t *restrict table) {
+    float inverse_step = 1.00001f / level_step;
+    for (size_t code = 0; code < IMPACT_CODE_COUNT; code++)
+        table[code] = (int32_t)select_minimum((int32_t)(scores->values[code] >> SCORE_SHIFT) * inverse_step + 1, UINT8_MAX);
+}
+
+static void add_levels(RowChunk *chunk, const PostingList *list, const uint8_t *table, Cursor *cursor, uint32_t start, uint32_t stop) {
     const TermList *stored = &list->stored;
-    const uint8_t *table = list->scores->levels;
     uint8_t *restrict levels = chunk->levels;
     if (!stored->bitmap) {
-        READ_POSTINGS(*cursor, stop, levels[row % WINDOW_ROWS] += table[(uint8_t)posting]);
+        READ_POSTINGS(*cursor, stop, add_level(&levels[row % WINDOW_ROWS], table[(uint8_t)posting]));
         return;
     }
     const BitmapKernels *bitmap_kernels = get_bitmap_kernels();
@@ -186,22 +192,24 @@ static void add_levels(RowChunk *chunk, const PostingList *list, Cursor *cursor,
 void bound_lists(RowChunk *chunk, PostingList *const *lists, size_t list_count, uint32_t unread_value) {
     Cursor cursors[MAX_QUERY_TERMS];
     uint32_t max_value = unread_value;
+    /* Sums saturate, so the levels only need to reach the required score, however high a rare term's is. */
+    uint32_t min_score = (find_min_sum(chunk, unread_value) - 1) >> SCORE_SHIFT, level_step = min_score / UINT8_MAX + 1;
+    uint8_t tables[MAX_QUERY_TERMS][IMPACT_CODE_COUNT], min_level = min_score / level_step + 1;
     for (size_t i = 0; i < list_count; i++) {
+        compute_levels(lists[i]->scores, level_step, tables[i]);
         if (lists[i]->stored.bitmap) prefetch_dense_list(chunk, &lists[i]->stored);
         else cursors[i] = start_read(chunk, lists[i]);
         max_value += lists[i]->max_value;
     }
-    uint64_t min_level = (find_min_sum(chunk, unread_value) - 1) / ((uint64_t)chunk->level_step << SCORE_SHIFT) + 1;
     size_t count = 0;
     /* Damaged postings of an earlier chunk can have left levels behind. */
     memset(chunk->levels, 0, chunk->stop < WINDOW_ROWS ? round_up(chunk->stop, RANK_INTERVAL) : WINDOW_ROWS);
     for (uint32_t start = chunk->start, stop; start < chunk->stop; start = stop) {
         stop = find_window_stop(chunk, start);
-        for (size_t i = 0; i < list_count; i++) add_levels(chunk, lists[i], &cursors[i], start, stop);
+        for (size_t i = 0; i < list_count; i++) add_levels(chunk, lists[i], tables[i], &cursors[i], start, stop);
         count += get_bitmap_kernels()->select_rows(chunk->levels + start % WINDOW_ROWS,
                                                    round_up(stop - start, RANK_INTERVAL) / WORD_ROWS,
-                                                   min_level < UINT8_MAX ? min_level : UINT8_MAX,
-                                                   (Match){start, max_value}, chunk->matches + count);
+                                                   min_level, (Match){start, max_value}, chunk->matches + count);
         if (count >= CHUNK_MATCH_COUNT) chunk->stop = stop;
     }
     for (size_t i = 0; i < list_count; i++)

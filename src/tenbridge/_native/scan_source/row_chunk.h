@@ -14,7 +14,6 @@ enum { CHUNK_MATCH_COUNT = 1 << 12, MAX_CHUNK_ROWS = 1 << 19 };
 typedef struct {
     TermPart *part;
     uint32_t start, stop, min_value;
-    uint32_t level_step; /* The score of one level of `TermScores`. */
     uint32_t epoch;
     size_t match_count;
     size_t read_bytes; /* Grows with each read. */
