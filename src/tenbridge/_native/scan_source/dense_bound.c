@@ -31,6 +31,7 @@ static const float LOOKUP_COST = 80e-9f, VECTOR_COMPONENT_COST = 0.75e-9f, SCANN
 static const float CENTROID_COMPONENT_COST = 7e-11f;
 /* A vector search costs a power of its limit, and for each hit as much as this many vectors. */
 static const float DENSE_LIMIT_EXPONENT = 0.3f, VECTORS_PER_DENSE_HIT = 12, ESTIMATE_COST_SHARE = 0.08f;
+static const float MAX_HITS_COST_SHARE = 0.25f;
 /* A deeper vector search saves all candidates if this share of the hits is within NEAR_SPREADS of the bound. */
 static const float FULL_SAVING_HIT_SHARE = 1.0f / 3, NEAR_SPREADS = 3, MIN_SAVED_SHARE = 0.2f;
 
@@ -97,11 +98,16 @@ static DensePlan plan_dense_search(const Search *search, bool is_required) {
     /* An exact scan costs the same for any limit, so it returns as many hits as add little to that. */
     float limit = select_maximum(DENSE_LIMIT_GROWTH * last_limit, index->exact_seconds / estimate_hit_cost(search) / DENSE_LIMIT_GROWTH);
     limit = select_minimum(select_maximum(limit, select_maximum(search->ranking->limit, search->min_dense_limit)), MAX_LIMIT);
+    bool is_optional = !is_required && index->miss_share;
+    bool do_terms_dominate = search->ranking->threshold - search->queue->dense_bound > MIN_PARTIAL_SPREADS * search->dense_spread;
+    /* A complete search for a query on no topic costs about the same for the next limit, so it is not run for both. */
+    float next_hits_cost = DENSE_LIMIT_GROWTH * limit * estimate_hit_cost(search);
+    if (is_optional && !do_terms_dominate && next_hits_cost < MAX_HITS_COST_SHARE * search->segment_seconds)
+        limit = select_minimum(DENSE_LIMIT_GROWTH * limit, MAX_LIMIT);
     float exponent = select_minimum(EFFORT_EXPONENT_PER_MISS_SHARE * index->miss_share, MAX_EFFORT_EXPONENT);
     float full_effort_limit = 2 * select_maximum(search->ranking->limit, CALIBRATED_LIMIT);
     float effort_share = limit > full_effort_limit ? powf(full_effort_limit / limit, exponent) : 1;
-    bool is_partial = !is_required && effort_share < 1 && limit <= MAX_PARTIAL_LIMIT && has_searched_vectors(search) &&
-                      search->ranking->threshold - search->queue->dense_bound > MIN_PARTIAL_SPREADS * search->dense_spread;
+    bool is_partial = is_optional && do_terms_dominate && effort_share < 1 && limit <= MAX_PARTIAL_LIMIT;
     DensePlan complete = {limit, effort_share, false, false}, partial = {limit, PARTIAL_EFFORT * powf(effort_share, PARTIAL_EFFORT_EXPONENT), false, true};
     /* A query on a topic needs few lists anyway, and fewer would give a bound that is far too low. */
     return is_partial && 2 * estimate_search_cost(search, partial) < estimate_search_cost(search, complete) ? partial : complete;
