@@ -23,7 +23,7 @@ static const float MAX_DEPENDENT_MISS_SHARES = 2, EFFORT_PER_MISS_SHARE = 0.05f;
 static const float MAX_EFFORT_EXPONENT = 0.2f, EFFORT_EXPONENT_PER_MISS_SHARE = 8;
 /* Once the k-th score is this many spreads above the bound, a deeper search mainly serves to lower the bound. It gets
  * this share of this power of its effort, unless over this share of the hits then has or nearly has an inner product
- * above the bound. */
+ * above the bound. It is then repeated with at least twice the effort, which grows with the square of that share. */
 static const float MIN_PARTIAL_SPREADS = 20, PARTIAL_EFFORT = 0.1f, PARTIAL_EFFORT_EXPONENT = 1.5f, MAX_DEPENDENT_SHARE = 0.3f;
 
 /* The constants below decide where time is spent. */
@@ -187,8 +187,10 @@ bool complete_dense_search(Search *search) {
         float share = estimate_dependent_share(search, TAIL_SPREADS, (float)ESTIMATE_RANK / ESTIMATE_LIMIT);
         if (share <= MAX_DEPENDENT_MISS_SHARES * search->index->miss_share) return false;
         effort_share = select_minimum(EFFORT_PER_MISS_SHARE * share / search->index->miss_share, 1);
-    } else if (estimate_dependent_share(search, 1, 1) <= MAX_DEPENDENT_SHARE) {
-        return false;
+    } else {
+        float share = estimate_dependent_share(search, 1, 1);
+        if (share <= MAX_DEPENDENT_SHARE) return false;
+        effort_share = select_minimum(2 * PARTIAL_EFFORT * powf(share / MAX_DEPENDENT_SHARE, 2), 1);
     }
     DensePlan plan = plan_dense_search(search, true);
     plan.effort_share *= effort_share;
