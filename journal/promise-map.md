@@ -69,3 +69,4 @@ The features' authors wrote the patches, which were applied unread to 6b6728df. 
 |---|---|
 | 16c03f5a, cursors and share filters | Stricter: every history that failed before still fails. |
 | 6b6728df, the benchmark counts a dense answer as a miss | Stricter for latency. But such answers are no longer sampled for their scores, so any in a run without faults must be reported. |
+| 7fff2420, watches allow the event of a match that starts again | **Weaker:** after an update or a flag, the check passed with or without the event. It now requires it, and no longer excuses a rewrite before a late baseline. Its author expects a replica that has installed a snapshot to fail that, because it erases overwritten versions. Five runs with 63,662 required events did not. |

@@ -23,7 +23,6 @@ def list_messages(
     records = [create_record("creation", 5, "a", {"key": "w", "topic": 0}, creation, 201)]
     for time, name, topics, is_private in writes:
         request = {"key": f"{name}-{time}", "id": name, "topics": topics or [], "private": is_private}
-        request["is_deletion"] = topics is None
         records.append(create_record("write", time, "b", request))
     for time in (30, 40, 60):
         watch = {"watch_id": "w", "delays": [delay] if time in delays else []}
@@ -40,7 +39,6 @@ def list_messages(
     [
         {},
         {"event_time": 45, "delays": [30]},
-        {"event_ids": ["new", "old"], "is_late": True},
         {"event_ids": ["new", "old"], "old_topics": [[1], [0]]},
     ],
 )
@@ -53,6 +51,8 @@ def test_correct_history_is_accepted(options):
     [
         ({"event_ids": []}, "is missing"),
         ({"old_topics": [None, [0]]}, "is missing"),
+        ({"old_topics": [[1], [0]]}, "is missing"),
+        ({"event_ids": ["new", "old"], "is_late": True}, "no document that started to match"),
         ({"event_ids": ["new", "old"], "old_topics": [[0], [1]]}, "no document that started to match"),
         ({"event_ids": ["new", "new"]}, "2 times"),
         ({"event_ids": ["new", "old"]}, "no document that started to match"),

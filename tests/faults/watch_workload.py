@@ -87,7 +87,6 @@ class WatchWorkload:
             ("DELETE", None) if action == "delete" else ("PUT", {"text": text, "private": is_private})
         )
         request = {"key": key, "id": document_id, "topics": topics if body else [], "private": is_private}
-        request["is_deletion"] = body is None
         path = format_document_path(document_id)
         await self._client.send_until_answered("watch_write", site, "loader", method, path, request, body)
 

@@ -84,25 +84,23 @@ class WatchHistory:
         ]
         deletion = self.deletions.get(watch_id)
         later_writes = [each for each in later_writes if deletion is None or each.start < deletion.end]
-        # A site that gave no baseline during the creation may have erased the text that a rewrite replaced.
-        is_late = creation.attempt_count > 1 or site in {
-            each["site"] for each in creation.last.response["delays"]
-        }
-        if later_writes and (not is_initial_match or is_late or later_writes[0].start < creation.end):
-            self.allowed[key] = later_writes[0]
-        elif restarts := [
+        # No run requests an erasure, and a fault must not change the events.
+        restarts = [
             each
             for each, was_match in zip(writes[1:], matches, strict=False)
             if not was_match and each in later_writes
-        ]:
+        ]
+        if later_writes and (not is_initial_match or later_writes[0].start < creation.end):
+            self.allowed[key] = later_writes[0]
+        elif restarts:
             self.allowed[key] = restarts[0]
-        # An erasure cannot hide that a put followed a deletion.
-        is_restart = (
-            len(writes) > 1 and writes[-2].last.request["is_deletion"] and writes[-2].start > creation.end
+        has_stopped = any(
+            not is_match and write.start > creation.end
+            for is_match, write in zip(matches, writes, strict=True)
         )
         if (
             matches[-1]
-            and (is_restart or not any(initial))
+            and (has_stopped or not any(initial))
             and deletion is None
             and writes[-1].end < math.inf
         ):
