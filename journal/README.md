@@ -134,6 +134,7 @@ The causes of fixed bugs are in [`bugs/`](bugs/README.md).
 - [A lease lasts as long as the shortest setting in its group](unequal-lease-durations.md)
 - [Vectors after a power loss](vector-durability.md)
 - [Recovery of document vectors from scores](vector-recovery.md)
+- [Sketches, clipped postings and the slowest queries](vector-sketches.md)
 - [Where vectors live, and who embeds them](vector-storage.md)
 - [Changing a shard's voters](voter-changes.md)
 - [Watches](watches.md)

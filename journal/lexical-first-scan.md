@@ -168,7 +168,7 @@ at small sites, is 1.5% of a search. A site of 100,000 documents takes 0.13 ms, 
 
 Every returned score is exact. A node scores the documents whose BM25 could lift them to the k-th score with the highest possible
 inner product. It searches the [vector index](../docs/internals/vector-index.md) only if a document without scored terms could be a hit, or to lower that bound when
-candidates are many.
+candidates are many. Unless the search is `exact`, a [sketch](vector-sketches.md) bounds each candidate's inner product first.
 
 `recall_target` governs both rankings. A hybrid search spends up to half of the allowed misses on a [partial vector search](lexical-first-scan.md),
 unless it is `exact`.

@@ -116,12 +116,14 @@ static size_t extract_postings_portable(const uint64_t *bitmap, size_t word_coun
 /* One shuffle looks up 16 codes, which are two length levels. Most lists use only a few of those ranges. */
 AVX2 static void translate_codes_avx2(const uint8_t *codes, size_t count, const uint8_t *table, uint8_t *entries) {
     uint8_t min_code = UINT8_MAX, max_code = 0;
-    for (size_t i = 0; i < count; i++) min_code = codes[i] < min_code ? codes[i] : min_code, max_code = codes[i] > max_code ? codes[i] : max_code;
+    for (size_t i = 0; i < count; i++)
+        min_code = codes[i] < min_code ? codes[i] : min_code, max_code = codes[i] > max_code ? codes[i] : max_code;
     size_t first_code = min_code & -16;
     for (const uint8_t *end = codes + count; codes < end; codes += WORD_ROWS, entries += WORD_ROWS) {
-        __builtin_prefetch((const void *)((uintptr_t)codes + count));
+        __builtin_prefetch((const void *)((uintptr_t)codes + count)); /* The next window's codes. */
         __m256i indexes[2], results[2] = {0};
-        for (size_t i = 0; i < 2; i++) indexes[i] = _mm256_sub_epi8(_mm256_loadu_si256((const __m256i *)codes + i), _mm256_set1_epi8(first_code));
+        for (size_t i = 0; i < 2; i++)
+            indexes[i] = _mm256_sub_epi8(_mm256_loadu_si256((const __m256i *)codes + i), _mm256_set1_epi8(first_code));
         for (size_t code = first_code; code <= max_code; code += 16) {
             __m256i range = _mm256_broadcastsi128_si256(_mm_loadu_si128((const __m128i *)(table + code)));
             for (size_t i = 0; i < 2; i++) {
@@ -172,8 +174,10 @@ AVX2 static size_t select_rows_avx2(uint8_t *levels, size_t word_count, uint8_t 
     for (__m256i *end = next + 2 * word_count; next < end; next += 2 * WORDS_PER_RANK, first.row += RANK_INTERVAL) {
         uint32_t words = 0;
 #pragma GCC unroll 8
-        for (size_t i = 0; i < WORDS_PER_RANK; i++)
-            words |= (compare_levels(_mm256_max_epu8(_mm256_loadu_si256(next + 2 * i), _mm256_loadu_si256(next + 2 * i + 1)), minimum) != 0) << i;
+        for (size_t i = 0; i < WORDS_PER_RANK; i++) {
+            __m256i maxima = _mm256_max_epu8(_mm256_loadu_si256(next + 2 * i), _mm256_loadu_si256(next + 2 * i + 1));
+            words |= (compare_levels(maxima, minimum) != 0) << i;
+        }
         for (; words; words &= words - 1) {
             size_t i = __builtin_ctz(words);
             uint64_t bits = compare_levels(_mm256_loadu_si256(next + 2 * i), minimum) |

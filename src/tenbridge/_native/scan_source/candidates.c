@@ -111,14 +111,16 @@ void enqueue_matches(CandidateQueue *queue, const RowChunk *chunk, uint16_t pend
         for (const uint8_t *index = indexes; index < end; index++) {
             Match match = matches[*index];
             if (!check_liveness(queue, chunk->part, match.row)) continue;
-            push_candidate(queue, (Candidate){match.value, match.row, part, 0, match.value & pending_terms, false, bounds[*index]});
+            uint16_t terms = match.value & pending_terms;
+            push_candidate(queue, (Candidate){match.value, match.row, part, 0, terms, false, bounds[*index]});
         }
     }
 }
 
 size_t count_candidates(const CandidateQueue *queue) {
     size_t count = 0;
-    for (int bucket = find_bucket(queue, find_min_bound(queue)); bucket <= queue->top_bucket; bucket++) count += queue->sizes[bucket];
+    for (int bucket = find_bucket(queue, find_min_bound(queue)); bucket <= queue->top_bucket; bucket++)
+        count += queue->sizes[bucket];
     return count;
 }
 
@@ -212,7 +214,8 @@ void score_dense_hits(const QueryTerms *terms, const Ranking *dense, Ranking *ra
         uint32_t part = 0, value = 0;
         while (terms->parts[part].shard != hit->shard || terms->parts[part].scored.footer.stop <= hit->row) part++;
         for (size_t term = 0; term < terms->term_count; term++) value += get_lists(terms, part)[term].max_value;
-        group.candidates[group.count] = (Candidate){value, hit->row - terms->parts[part].scored.footer.start, part, 0, value, true, hit->score};
+        uint32_t row = hit->row - terms->parts[part].scored.footer.start;
+        group.candidates[group.count] = (Candidate){value, row, part, 0, value, true, hit->score};
         group.dense_scores[group.count++] = hit->score;
         if (group.count == GROUP_SIZE) complete_group(terms, ranking, &group);
     }

@@ -9,7 +9,8 @@ static LengthLimits find_length_limits(const TermScores *scores, uint32_t cap) {
     LengthLimits limits = {0};
     for (size_t frequency = 0; frequency < FREQUENCY_LEVEL_COUNT; frequency++)
         for (size_t length = 0; length < LENGTH_LEVEL_COUNT; length++)
-            if (scores->values[length * FREQUENCY_LEVEL_COUNT + frequency] >> SCORE_SHIFT > cap) limits.lengths[frequency] = length + 1;
+            if (scores->values[length * FREQUENCY_LEVEL_COUNT + frequency] >> SCORE_SHIFT > cap)
+                limits.lengths[frequency] = length + 1;
     return limits;
 }
 
@@ -79,8 +80,8 @@ bool sum_clipped_lists(RowChunk *chunk, PostingList **lists, size_t list_count, 
         summed_lists[i] = lists[i];
         if (!lists[i]->stored.bitmap) continue;
         ClippedList *list = &clipped->clipped[i];
-        if (!extract_excess(chunk, list, clipped->code_bits, clipped->postings + posting_count, MAX_EXCESS_POSTINGS - posting_count))
-            return false;
+        size_t max_count = MAX_EXCESS_POSTINGS - posting_count;
+        if (!extract_excess(chunk, list, clipped->code_bits, clipped->postings + posting_count, max_count)) return false;
         split_scores(list, caps[i]);
         summed_lists[i] = &list->excess;
         posting_count += list->excess.stored.count, unread_value += list->capped.max_value;

@@ -43,7 +43,9 @@ typedef struct {
 
 /* Costs */
 
-static inline float estimate_vector_cost(const Search *search) { return search->index->vectors->dimension * VECTOR_COMPONENT_COST; }
+static inline float estimate_vector_cost(const Search *search) {
+    return search->index->vectors->dimension * VECTOR_COMPONENT_COST;
+}
 
 static inline float estimate_hit_cost(const Search *search) {
     return VECTORS_PER_DENSE_HIT * estimate_vector_cost(search) + search->terms->present_count * LOOKUP_COST;
@@ -92,23 +94,25 @@ float estimate_next_bound(const Search *search) {
 /* Plans the next vector search. Unless it `is_required`, the first one is partial. */
 static DensePlan plan_dense_search(const Search *search, bool is_required) {
     const HybridIndex *index = search->index;
-    if (!is_required && index->miss_share && !has_searched_vectors(search)) return (DensePlan){ESTIMATE_LIMIT, ESTIMATE_EFFORT, true, true};
+    bool is_optional = !is_required && index->miss_share;
+    if (is_optional && !has_searched_vectors(search)) return (DensePlan){ESTIMATE_LIMIT, ESTIMATE_EFFORT, true, true};
     size_t last_limit = search->is_bound_estimate ? CALIBRATED_LIMIT : search->dense_limit;
     if (is_required && search->partial_count && !search->is_bound_estimate) last_limit /= DENSE_LIMIT_GROWTH;
     /* An exact scan costs the same for any limit, so it returns as many hits as add little to that. */
-    float limit = select_maximum(DENSE_LIMIT_GROWTH * last_limit, index->exact_seconds / estimate_hit_cost(search) / DENSE_LIMIT_GROWTH);
+    float hit_cost = estimate_hit_cost(search);
+    float limit = select_maximum(DENSE_LIMIT_GROWTH * last_limit, index->exact_seconds / hit_cost / DENSE_LIMIT_GROWTH);
     limit = select_minimum(select_maximum(limit, select_maximum(search->ranking->limit, search->min_dense_limit)), MAX_LIMIT);
-    bool is_optional = !is_required && index->miss_share;
     bool do_terms_dominate = search->ranking->threshold - search->queue->dense_bound > MIN_PARTIAL_SPREADS * search->dense_spread;
     /* A complete search for a query on no topic costs about the same for the next limit, so it is not run for both. */
-    float next_hits_cost = DENSE_LIMIT_GROWTH * limit * estimate_hit_cost(search);
+    float next_hits_cost = DENSE_LIMIT_GROWTH * limit * hit_cost;
     if (is_optional && !do_terms_dominate && next_hits_cost < MAX_HITS_COST_SHARE * search->segment_seconds)
         limit = select_minimum(DENSE_LIMIT_GROWTH * limit, MAX_LIMIT);
     float exponent = select_minimum(EFFORT_EXPONENT_PER_MISS_SHARE * index->miss_share, MAX_EFFORT_EXPONENT);
     float full_effort_limit = 2 * select_maximum(search->ranking->limit, CALIBRATED_LIMIT);
     float effort_share = limit > full_effort_limit ? powf(full_effort_limit / limit, exponent) : 1;
     bool is_partial = is_optional && do_terms_dominate && effort_share < 1 && limit <= MAX_PARTIAL_LIMIT;
-    DensePlan complete = {limit, effort_share, false, false}, partial = {limit, PARTIAL_EFFORT * powf(effort_share, PARTIAL_EFFORT_EXPONENT), false, true};
+    DensePlan complete = {limit, effort_share, false, false};
+    DensePlan partial = {limit, PARTIAL_EFFORT * powf(effort_share, PARTIAL_EFFORT_EXPONENT), false, true};
     /* A query on a topic needs few lists anyway, and fewer would give a bound that is far too low. */
     return is_partial && 2 * estimate_search_cost(search, partial) < estimate_search_cost(search, complete) ? partial : complete;
 }

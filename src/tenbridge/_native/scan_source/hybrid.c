@@ -30,7 +30,7 @@ static const float MAX_VECTOR_NORM = 1.001f;
 /* A sketch's margin is sqrt(-2 * this * log(miss_share)) deviations: 2.3 at the default, which 1% of the errors exceed.
  * Most hits are well above the k-th score, so far fewer are missed. */
 static const float SKETCH_MISS_EXPONENT = 0.72f;
-/* If the bound rises by less than this, a skipped hit would need both of its scores within that margin. */
+/* If the bound rises by less than this many `dense_spread`, a skipped hit would need both of its scores within that margin. */
 static const float IGNORED_SPREADS = 0.25f;
 
 /* The constants below decide where time is spent. A match's cost includes its sketch. */

@@ -174,7 +174,8 @@ static void compute_levels(const TermScores *scores, uint32_t level_step, uint8_
         table[code] = (int32_t)select_minimum((int32_t)(scores->values[code] >> SCORE_SHIFT) * inverse_step + 1, UINT8_MAX);
 }
 
-static void add_levels(RowChunk *chunk, const PostingList *list, const uint8_t *table, Cursor *cursor, uint32_t start, uint32_t stop) {
+static void add_levels(RowChunk *chunk, const PostingList *list, const uint8_t *table, Cursor *cursor, uint32_t start,
+                       uint32_t stop) {
     const TermList *stored = &list->stored;
     uint8_t *restrict levels = chunk->levels;
     if (!stored->bitmap) {

@@ -26,7 +26,8 @@ static void transform_block(float *block) {
     for (size_t size = 1; size < SKETCH_BLOCK_DIMENSION; size *= 2) {
         float input[SKETCH_BLOCK_DIMENSION];
         memcpy(input, block, sizeof input);
-        for (size_t i = 0; i < HALF; i++) block[2 * i] = input[i] + input[HALF + i], block[2 * i + 1] = input[i] - input[HALF + i];
+        for (size_t i = 0; i < HALF; i++)
+            block[2 * i] = input[i] + input[HALF + i], block[2 * i + 1] = input[i] - input[HALF + i];
     }
 }
 
@@ -74,10 +75,13 @@ void encode_sketch(const Float16 *vector, size_t dimension, uint8_t *sketch) {
     memset(rotated + dimension, 0, (4 * size - dimension) * sizeof *rotated);
     rotate_vector(rotated, size / SKETCH_BLOCK_BYTES);
     float threshold = find_outer_threshold(rotated, 4 * size);
-    for (const float *block = rotated; block < rotated + 4 * size; block += SKETCH_BLOCK_DIMENSION, sketch += SKETCH_BLOCK_BYTES) {
+    for (size_t offset = 0; offset < size; offset += SKETCH_BLOCK_BYTES) {
+        const float *block = rotated + 4 * offset;
         uint8_t levels[SKETCH_BLOCK_DIMENSION];
-        for (size_t d = 0; d < SKETCH_BLOCK_DIMENSION; d++) levels[d] = (block[d] >= -threshold) + (block[d] > 0) + (block[d] > threshold);
-        for (size_t j = 0; j < SKETCH_BLOCK_BYTES; j++) sketch[j] = levels[j] | levels[32 + j] << 2 | levels[64 + j] << 4 | levels[96 + j] << 6;
+        for (size_t d = 0; d < SKETCH_BLOCK_DIMENSION; d++)
+            levels[d] = (block[d] >= -threshold) + (block[d] > 0) + (block[d] > threshold);
+        for (size_t j = 0; j < SKETCH_BLOCK_BYTES; j++)
+            sketch[offset + j] = levels[j] | levels[32 + j] << 2 | levels[64 + j] << 4 | levels[96 + j] << 6;
     }
 }
 
@@ -89,7 +93,8 @@ void prepare_sketch_query(const float *vector, size_t dimension, SketchQuery *qu
     float norm = rotate_vector(rotated, size / SKETCH_BLOCK_BYTES);
     for (size_t d = 0; d < padded_dimension; d++) largest = select_maximum(fabsf(rotated[d]), largest);
     int32_t sum = 0;
-    for (size_t d = 0; d < padded_dimension; d++) sum += query->components[d] = (int32_t)(rotated[d] * (127 / largest) + 128.5f) - 128;
+    for (size_t d = 0; d < padded_dimension; d++)
+        sum += query->components[d] = (int32_t)(rotated[d] * (127 / largest) + 128.5f) - 128;
     query->step = norm * largest / 127 * LEVEL_STEP / KEPT_VARIANCE / padded_dimension;
     query->base = -MEAN_LEVEL * sum * query->step;
     query->deviation = norm * sqrtf((1 - KEPT_VARIANCE) / KEPT_VARIANCE / padded_dimension);

@@ -32,7 +32,8 @@ static inline const uint8_t *find_sketch(const SketchRange *range, uint32_t row,
     if (row - range->start >= range->stop - range->start) return NULL;
     const uint8_t *sketch = range->sketches + (row - range->start) * sketch_size;
     __builtin_prefetch(sketch);
-    for (size_t offset = SKETCH_BLOCK_BYTES; offset < sketch_size; offset += SKETCH_BLOCK_BYTES) __builtin_prefetch(sketch + offset);
+    for (size_t offset = SKETCH_BLOCK_BYTES; offset < sketch_size; offset += SKETCH_BLOCK_BYTES)
+        __builtin_prefetch(sketch + offset);
     return sketch;
 }
 

@@ -18,7 +18,8 @@ size_t find_sketch_ranges(const VectorSearch *search, const Shard *shard, Sketch
     size_t count = 0;
     for (const Segment *const *segment = search->segments; segment < search->segments + search->segment_count; segment++) {
         size_t index = find_shard_index(*segment, shard);
-        if (index < (*segment)->shard_count && (*segment)->sketch_ranges[index].sketches) ranges[count++] = (*segment)->sketch_ranges[index];
+        if (index < (*segment)->shard_count && (*segment)->sketch_ranges[index].sketches)
+            ranges[count++] = (*segment)->sketch_ranges[index];
     }
     return count;
 }
