@@ -14,7 +14,7 @@ A probe in each server logged every gap of over 30 ms between the runs of a 5 ms
 | After handing a scan to the native threads | 8% |
 | Indexing new rows, writing vectors, counting missing rows | 1% to 2% each |
 
-So no callback was long: a turn consisted of hundreds of waits for the GIL. The other threads were reading documents (`READ_ROWS`) or running scans. On a small site, reads caused 85% of those threads' context switches:
+So no callback was long: a turn consisted of hundreds of waits for the GIL. The other threads were reading documents (`READ_ROWS`) or running scans. On a small site, reads caused about nine tenths of those threads' context switches:
 five per job, because a job reads each shard separately and takes the GIL back after each. A longer turn receives more requests, whose jobs lengthen the next turn.
 
 **Wrong guesses:** garbage collection (1.4 s in 169 s of gaps), major page faults of the loop (40 in seven minutes), and merges or unindexed rows. The only long callback was the 4 s in which a restarting node builds its id tables, before it serves.

@@ -6,7 +6,7 @@ Current figures are in [large-site.md](../docs/performance/large-site.md). Every
 
 The first run at this size with the capped Python threads. Seed 17, six nodes, nine gateways, no stalls, CPython 3.13, on a 32-core EPYC virtual machine with AVX2, and with a probe of the event loops in every server.
 
-**It had two flaws.** Our timeout ended the load after about 12 minutes, so the site held somewhat fewer than 30M documents; we did not record how many. And the host withheld up to ten cores, against none in the earlier runs. The last index build ended 354 s after a restart.
+**It had two flaws.** Our timeout ended the load after about 12 minutes, so the site held somewhat fewer than 30M documents; we did not record how many. And the host withheld up to ten cores. The last index build ended 354 s after a restart.
 
 | Queries/s | Seconds | p50, ms | Misses | Cores: nodes, gateways, idle, withheld |
 |---|---|---|---|---|
