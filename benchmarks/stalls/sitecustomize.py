@@ -5,6 +5,7 @@ scan is delayed if any of its shards is: 7.7% of the scans of eight shards, at a
 
 With `TENBRIDGE_ROUND_TRIPS_MS`, every server of a local cluster also gets the delays of site_delays.py.
 With `TENBRIDGE_SCAN_METER`, nodes get the meter of scan_meter.py.
+With `TENBRIDGE_LOOP_PROBE`, the probe of loop_probe.py writes to that directory in every server.
 """
 
 import importlib.util
@@ -54,6 +55,14 @@ if "tenbridge.node" in sys.orig_argv and (meter_directory := os.environ.get("TEN
     import scan_meter
 
     scan_meter.install_meter(pathlib.Path(meter_directory), int(os.environ["TENBRIDGE_CORES_PER_NODE"]))
+
+if probe_directory := os.environ.get("TENBRIDGE_LOOP_PROBE"):
+    for module_name in SERVER_MODULES & set(sys.orig_argv):
+        import pathlib
+
+        import loop_probe
+
+        loop_probe.install_probe(pathlib.Path(probe_directory), module_name)
 
 for variant in os.environ.get("TENBRIDGE_VARIANTS", "").split():
     from benchmarks.alternatives import search_variants
