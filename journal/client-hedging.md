@@ -23,7 +23,7 @@ Not built:
 ## The rule
 
 With several URLs, `search` is *hedged*: if a gateway takes longer than 95% of the client's last 100 searches, and 1.5 times their median
-(at least 25 ms; 0.5 s for the first search), the next gateway is asked too, and the first answer is returned. Later searches go to that gateway,
+(at least 25 ms; 0.5 s for the first search), the next gateway of the client's own random cycle is asked too, and the first answer is returned. Later searches go to that gateway,
 unless it has been silent since it was late itself; other calls follow once it has answered.
 A client hedges at most one search in ten, after a burst of ten. Both requests are audited and count against quotas.
 `AsyncClient` closes the slower request's connection; `Client` lets it finish in a background thread. Exact searches and
@@ -52,3 +52,19 @@ Searches stay with one gateway at a time. Alternating would halve the batches, a
 
 A hedged search takes 2.5 times the median, so it misses 100 ms. By calculation, a pause costs the searches of 75 ms instead of 250, and p99 holds while a gateway is paused for up to about 2% of the time.
 A busy client could notice the silence sooner, and hedge all its searches at once. That was not built: it would not help an analyst with one search.
+
+## Clients that move together
+
+One site with five gateways had a p99 of 270 to 340 ms at 1,000 queries/s, with a third of a core used per gateway and a p99 of 30 ms at its nodes. CPU time by the second showed why: 125% at one gateway and 9% at the others, and a different one each second.
+Every client left a late gateway for the next URL. Clients that had met once therefore stayed together, until all searches were in one group.
+
+Each client now has its own random cycle for searches. It still starts at the first URL, and other calls keep the listed order. With two gateways nothing changes. Spreading each client's searches would also end the herd, but shrinks the batches.
+
+Three nodes, 300,000 documents and the driver's four clients, at 1,000 queries/s. Three alternated runs of 15 s on a 32-core machine with a load of about 20:
+
+| | p50, ms | p99, ms | Gateways' cores |
+|---|---|---|---|
+| One order | 31, 21, 42 | 151, 146, 288 | 1.9, 2.0, 1.9 |
+| Own cycles | 29, 11, 15 | 175, 79, 168 | 2.4, 2.4, 2.4 |
+
+The first pair shows no gain at p99. More gateways at work send smaller batches, which cost a fifth more CPU.

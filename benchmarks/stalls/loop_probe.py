@@ -56,7 +56,9 @@ class LoopProbe:
             time.sleep(SAMPLE_INTERVAL_S)
             if time.monotonic() - self._timer_time > MIN_STALL_S - SAMPLE_INTERVAL_S:
                 frames = list(traceback.walk_stack(sys._current_frames()[thread_id]))[:STACK_DEPTH]
-                self._stacks.append(" < ".join(f"{each.f_globals['__name__']}:{line}" for each, line in frames))
+                self._stacks.append(
+                    " < ".join(f"{each.f_globals['__name__']}:{line}" for each, line in frames)
+                )
                 del frames
 
 

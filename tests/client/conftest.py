@@ -97,6 +97,11 @@ def start_server(credentials):
         yield start_scripted_server
 
 
+@pytest.fixture
+def keep_url_order(monkeypatch):
+    monkeypatch.setattr("tenbridge.client.hedging.shuffle_indexes", lambda count: list(range(count)))
+
+
 @pytest.fixture(params=["", "Async"])
 def create_client(request, credentials):
     def create_blocking_client(*servers, class_name="Client", **options):

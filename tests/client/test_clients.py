@@ -51,6 +51,7 @@ def test_retries_of_a_batch_share_one_idempotency_key(start_server, create_clien
     assert response.acknowledged == 2
 
 
+@pytest.mark.usefixtures("keep_url_order")
 def test_client_keeps_the_working_gateway_and_the_newest_version(start_server, create_client, stopped_server):
     failing = start_server(UNAVAILABLE)
     working = start_server(*map(create_search_reply, (7, 9, 9)))

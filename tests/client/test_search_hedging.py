@@ -1,5 +1,7 @@
 import asyncio
+import random
 import threading
+from collections import Counter
 
 import httpx
 import pytest
@@ -47,6 +49,7 @@ def test_failed_hedge_does_not_fail_the_search(start_server, create_client, resu
     assert client.search("q").model_version == 1
 
 
+@pytest.mark.usefixtures("keep_url_order")
 def test_third_gateway_is_tried_after_both_attempts_fail(start_server, create_client, resume_event):
     servers = [
         start_server(lambda: resume_event.wait() and UNAVAILABLE),
@@ -114,6 +117,17 @@ def test_answers_of_earlier_searches_do_not_move_searches_back():
     order.record_answer(0, 0)
     order.record_late_search(0)
     assert order.list_indexes() == [1, 0]
+
+
+def test_clients_that_leave_one_gateway_spread_over_the_others(monkeypatch):
+    monkeypatch.setattr(hedging, "random", random.Random(0))
+    orders = [hedging.ServerOrder(4) for _ in range(300)]
+    hedge_indexes = [order.list_indexes()[1] for order in orders]
+    for order in orders:
+        order.record_late_search(0)
+        assert sorted(order.list_indexes()) == order.list_indexes(is_hedged=False) == [0, 1, 2, 3]
+    assert [order.list_indexes()[0] for order in orders] == hedge_indexes
+    assert Counter(hedge_indexes) == pytest.approx({1: 100, 2: 100, 3: 100}, abs=30)
 
 
 def test_calls_without_a_hedge_move_only_to_a_gateway_that_has_answered():

@@ -1,5 +1,6 @@
 """Which server a call asks first, and when a search is also sent to the next one. No I/O."""
 
+import random
 import threading
 from collections import deque
 
@@ -16,30 +17,43 @@ INITIAL_SAVED_HEDGES = 10
 MAX_SAVED_HEDGES = 100
 
 
+def shuffle_indexes(count: int) -> list[int]:
+    return random.sample(range(count), count)
+
+
 class ServerOrder:
     """Calls stay with one server, which can then batch them, until it fails or a search is late there.
 
     So a slow gateway loses its searches soon, and a fast one keeps them for long. Threads may share it:
     a lost update only changes which server is asked first.
+
+    Each client's searches cycle through the servers in its own random order. With a common order, clients
+    that meet at a server would leave it together, and overload one server after another.
     """
 
     def __init__(self, server_count: int, preferred_index: int = 0) -> None:
         self._server_count = server_count
+        self._search_cycle = shuffle_indexes(server_count)
         self._preferred_index = self._proven_index = preferred_index
         # The servers that have not answered since they failed or were late.
         self._silent_indexes: set[int] = set()
 
     def list_indexes(self, is_hedged: bool = True) -> list[int]:
         """Without a hedge, a silent server costs a timeout. So such a call moves only after an answer."""
-        first_index = self._preferred_index if is_hedged else self._proven_index
-        return [*range(first_index, self._server_count), *range(first_index)]
+        if is_hedged:
+            return self._list_search_indexes(self._preferred_index)
+        return [*range(self._proven_index, self._server_count), *range(self._proven_index)]
+
+    def _list_search_indexes(self, first_index: int) -> list[int]:
+        position = self._search_cycle.index(first_index)
+        return self._search_cycle[position:] + self._search_cycle[:position]
 
     def prefer_next_server(self) -> None:
         self._preferred_index = self._proven_index = (self._proven_index + 1) % self._server_count
 
     def record_late_search(self, index: int) -> None:
         self._silent_indexes.add(index)
-        next_index = (index + 1) % self._server_count
+        next_index = self._list_search_indexes(index)[1 % self._server_count]
         if index == self._preferred_index and next_index not in self._silent_indexes:
             self._preferred_index = next_index
 
