@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from tenbridge.gateway.search.queries import DEFAULT_TIMEOUT_MS
+from tenbridge.terms.names import encode_names, match_names
 from tests.known_issues.support import SETTINGS, SINGLE_NODE, KnownIssueError, detect_known_issue
 from tests.process.support import Gateway, put_texts, repeat_in_background
 from tests.terms.support import TermShard, matches_term
@@ -49,6 +50,15 @@ def test_amount_does_not_match_the_last_group_of_a_larger_one():
 )
 def test_other_spelling_is_a_hit_or_a_possible_match(term, text):
     assert classify_term(term, text) != MISS
+
+
+@pytest.mark.xfail(reason="any word may be a title, or a further name", raises=AssertionError, strict=True)
+@pytest.mark.parametrize(
+    ("name", "text"),
+    [("Barrister Ngozi Eze", "Ngozi Eze"), ("POPESCU ION VASILE", "CREDIT POPESCU ION RENT")],
+)
+def test_name_matches_without_an_outer_word(name, text):
+    assert match_names(text, encode_names([name]))[0]
 
 
 @pytest.mark.xfail(reason="an IPv6 address is not one identifier", raises=AssertionError, strict=True)

@@ -107,6 +107,7 @@ CASES = [
     ("Peter Berg", "Peter J. van der Berg", VARIANT),
     ("Maria Rossi", 'Maria "Mia" Rossi', VARIANT),
     ("Maria Rossi", "17 | Maria Anna | Rossi | Milan", VARIANT),
+    ("Victor Price", "The victor named a price", 0),
     ("Frank Cash", "he was frank about cash", 0),
     ("Maria Rossi; Paul Berg", "Paul Berg", VARIANT),
     ("Maria Rossi, Paul Berg", "Maria Rossi", VARIANT),

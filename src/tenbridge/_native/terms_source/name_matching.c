@@ -130,7 +130,9 @@ static void assign_next_words(Search *search, Assignment assignment) {
 /* Beyond a comma or a cell's end, a further word may belong to the next person of a list. */
 static void skip_middle_part(Search *search, Assignment assignment, const Word *stop) {
     const Word *first = assignment.stop;
-    bool is_one_word = stop == first + 1, has_initials = first->length == 1 && stop[-1].length == 1;
+    /* A bare "a" may be an article, so it is the only middle name. */
+    bool has_initials = first->length == 1 && stop[-1].length == 1 && (first->is_capitalized || first->characters[1] == '.');
+    bool is_one_word = stop == first + 1;
     bool is_filler = is_one_word && (is_particle(first) || is_title(first)), is_name = !is_filler && !has_initials;
     if (stop == search->text->end || ++assignment.skipped_count > MAX_SKIPPED_PARTS) return;
     if (is_name && (assignment.has_middle_name || search->table->names[assignment.name].flags & NEEDS_ALL_WORDS)) return;
