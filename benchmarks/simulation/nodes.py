@@ -56,7 +56,7 @@ class SimulatedSearcher:
         self.process, self.scan_s, self._delay_fraction = process, scan_s, delay_fraction
         self.shards = SimpleNamespace(replicas=dict.fromkeys(shards), shard_count=8)
         self.counters, self.pool, self.costs = SearchCounters(), self, self
-        self.total_scan_s = 0.0
+        self.row_executor, self.total_scan_s = None, 0.0
         self._random = random.Random(seed)
         self._idle_threads = list(range(len(process.processors)))
         self._queue: deque[_ScanTask] = deque()
