@@ -74,6 +74,7 @@ The causes of fixed bugs are in [`bugs/`](bugs/README.md).
 - [Omitting frequent words from the score](omitted-terms.md)
 - [The distant profile, and the rebuilt search path on one machine](one-machine-comparison.md)
 - [Operation times of release 0.1.0](operation-times-0.1.0.md)
+- [Operation times of release 0.2.0](operation-times.md)
 - [Searches and clients, tried with other inputs](other-inputs-of-searches.md)
 - [Why the `machine` profile collapsed at 1,200 queries/s](overload-collapse.md)
 - [Absent phrases, and long lists of identifiers](phrase-search.md)
