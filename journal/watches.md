@@ -85,3 +85,15 @@ Found while building, none by a fault run:
 - A document that matched at the creation never gives an event, even if it stops matching and starts again. Telling that apart needs the baselines at the watched bank, or a marker per deleted
   and private record. Loaders that delete and put a case again would also get events for what the analyst already knows.
 - A bank that answers late cannot know what a rewritten document held at the creation. That is a known issue.
+
+## Polling as implemented
+
+Shard 0 of the asking bank replicates its watches and events, so they follow its moves and [backups](../docs/how-to/backup.md). `backup restore` imports them with shard 0,
+unless that shard has had watches of its own. Events after the backup come again, with their former `event_id`. [Erasure](../docs/how-to/erasure.md) removes a deleted watch.
+
+One gateway, the *poller*, asks each bank for the matches among its new rows: every second, or every 0.25 s per member, up to 15 s. Another gateway takes over after 8 s.
+A new watch first gets each bank's existing matches, whose digests the log keeps with those of its events. So a scan can be repeated without a second event, as
+all are after a restore or a change of the watched bank's policy. A scan dates each match by the put with which it began, from up to 64 overwritten versions. A shard keeps those until an
+[erasure](../docs/how-to/erasure.md), or for 131,072 further rows. The clocks within each bank must agree to 0.25 s.
+
+Of a watch, the watched bank stores only [audit records](../docs/how-to/access-control.md#audit). See [what it learns](../docs/reference/security.md#what-each-party-learns).
