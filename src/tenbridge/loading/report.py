@@ -10,7 +10,8 @@ from tenbridge.loading.rows import Rejection
 
 # A spreadsheet runs a cell that starts like a formula. If it expects another delimiter, it also starts cells
 # within the text. `gateway/console/export.js` has the same patterns.
-_FORMULA_START = re.compile(r'^(?=[\s=+\-@\uff1d\uff0b\uff0d\uff20])|(?<=[;,\t\n])(?=[ "]*[=+\-@])')
+_FORMULA_START = re.compile(r"[\s=+\-@\uff1d\uff0b\uff0d\uff20]")
+_SEPARATOR_BEFORE_FORMULA = re.compile(r'[;,\t\n](?=[ "]*[=+\-@])')
 # It would drop the zeros, round the digits, or read a date. A short integer keeps its spelling.
 _ALTERED_NUMBER = re.compile(r"(?!(?:0|[1-9]\d{0,10})$)\d[\d\s.,:/%eE+-]*")
 _APOSTROPHE = "'"
@@ -37,5 +38,7 @@ def escape_cell(text: str) -> str:
 
 def escape_text(text: str) -> str:
     """Like `escape_cell`, but keep line breaks, and the texts that a spreadsheet shows unchanged."""
-    text = _FORMULA_START.sub(_APOSTROPHE, text.replace("\r\n", "\n").replace("\r", "\n"))
-    return _APOSTROPHE + text if _ALTERED_NUMBER.fullmatch(text) else text
+    text = _SEPARATOR_BEFORE_FORMULA.sub(
+        rf"\g<0>{_APOSTROPHE}", text.replace("\r\n", "\n").replace("\r", "\n")
+    )
+    return _APOSTROPHE + text if _FORMULA_START.match(text) or _ALTERED_NUMBER.fullmatch(text) else text
