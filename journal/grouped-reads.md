@@ -44,3 +44,18 @@ A request for over 64 rows keeps a job of its own, in time slices, so that it ca
 | 3,000 | -, -, - | 14, 13, 25 | 416, 25, 27 | 5.1, 4.5, 8.1 |
 
 The collapse is gone. Below it, the differences are within this machine's noise, and two of three runs were worse.
+
+## The site
+
+The `site` profile with 1M documents, seed 17, six nodes and nine gateways, at 1,500 queries/s without stalls. Three alternated runs of 8 s on an otherwise idle 32-core EPYC machine, CPython 3.13.
+The first variant lacks both this change and [each client's own order of gateways](client-hedging.md#clients-that-move-together), which were not separated here.
+
+| | p50, ms | p99, ms | p99 from the gateway to the site and back, ms | Cores withheld by the host |
+|---|---|---|---|---|
+| Without both | 38, 145, 44 | 375, 762, 356 | 100, 195, 217 | 0.4, 4.5, 0.1 |
+| With both | 30, 21, 19 | 341, 211, 133 | 125, 85, 45 | 2.2, 0.2, 0 |
+
+**On a quiet host the p99 halves, but it still exceeds 100 ms with 20 idle cores.** The loops use 0.4 cores each on average, and a burst doubles that. In a burst, a gateway's batch also needs over 64 rows, so its request is not shared.
+On the development machine such a job took four times its CPU time, since it takes the GIL back for each shard of each 64 rows.
+
+Larger steps would halve those hand-offs, but with documents of 256 KiB a step of 256 rows would hold 64 MiB, so we left them. What remains is to read documents in the native threads, or to keep the GIL during TLS calls. Neither the change nor the remaining tail was measured at 30M.

@@ -78,6 +78,8 @@ The load ran at 54,000 documents/s. The segments' merges had not ended 12 minute
 
 ### The cause: a convoy at the GIL
 
+[grouped-reads.md](grouped-reads.md) continues this section.
+
 Commit 507e707a ran the site again, with nine gateways and all documents in memory ([figures](../docs/performance/large-site.md)). It still missed 25% of 1,500 queries/s, with 13 idle cores and no disk read.
 The nodes' event loops used less CPU as the rate rose, down to 0.2 cores each. A site of 4M documents collapsed alike, so the scan was not the limit.
 
