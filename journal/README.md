@@ -114,6 +114,7 @@ The causes of fixed bugs are in [`bugs/`](bugs/README.md).
 - [Searches that cannot match as typed](search-notices.md)
 - [The search path for separate machines](search-path.md)
 - [The latency tail of a search at the gateway](search-tail.md)
+- [Second attempts, and slow machines](second-attempts.md)
 - [Secure aggregation and the phases of a round](secure-aggregation.md)
 - [Generations of a shard](shard-generations.md)
 - [Share filters, purposes and the private default](share-filters.md)

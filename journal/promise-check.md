@@ -688,7 +688,7 @@ Options and checkers were unchanged. Each commit ran each seed once, on a machin
 
 - **No response.** All nine were single searches of a burst, on new connections. Their neighbours had a `took_ms` of 60 to 500 but took the client 2 to 3 s, so the time passed before the request was read.
   Each step of a handshake waited for a turn of the gateway, which was running the burst, and for one of the client, which stalled for up to 0.67 s. Handshakes have left the event loop since 93e60ce2, and neither later run had such a search.
-- **A late batch.** Its 14 searches had `timeout_ms=300`, waited for a site, and were answered after about 311 ms. **This is not fixed.** Two remedies were tried with bursts of 768 searches, one paused site, and 13 servers and
+- **A late batch.** Its 14 searches had `timeout_ms=300`, waited for a site, and were answered after about 311 ms. [A longer margin](second-attempts.md#seed-802) has since addressed it. Before that, two remedies were tried with bursts of 768 searches, one paused site, and 13 servers and
   three busy loops on two cores. The variants took turns, six bursts each:
 
 | The gateway gives up on an unneeded site | Late partial answers |
