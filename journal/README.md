@@ -65,6 +65,8 @@ The causes of fixed bugs are in [`bugs/`](bugs/README.md).
 - [Matching names](name-matching.md)
 - [Names in published models](names-in-models.md)
 - [A native index instead of faiss](native-index.md)
+- [Which scans run in the event loop, and what an exchange still costs](loop-scan-limit.md)
+- [What a search waits for at the audit logs](audit-waits.md)
 - [What an exchange costs a node, and the native scan threads](native-scan-threads.md)
 - [A search missed a copy of its query](nearest-lists.md)
 - [A new user's trial](new-user-trial.md)

@@ -14,7 +14,7 @@ search was written during the scan, before any hit was known.
 | A second record that nobody waits for | Twice the records, and no delay | The hits of the last block, although the member has them |
 
 Only the first was built: a record of a disclosure cannot be recomputed. A cancelled search is recorded without hits. One that is in its scan at a crash is no longer recorded, and has disclosed nothing.
-The delay is, by calculation, the shorter of the scan and the wait for a block, which is up to 5 ms plus one sync. The machine was too busy to measure it.
+The delay is, by calculation, the shorter of the scan and the wait for a block, which is up to 5 ms plus one sync. The machine was too busy to measure it; [audit-waits.md](audit-waits.md) does.
 
 The ids are copied from the hit block into one MessagePack value in C, and decoded only when the log is read. Storing the block itself would add 16 bytes per hit, and tie the log to a wire format.
 

@@ -50,3 +50,25 @@ than the target of 0.65. So no change to the Python code can meet it: the put ne
 | Replication in a native thread or its own process | The loop keeps only the apply, about 0.4 ms | A rewrite of the log's driver. It is the only option that meets the target. |
 
 The busiest site's 70 puts/s now take about 11% of each loop.
+
+## A second attempt
+
+A sampler on the loop's CPU clock, which unlike the hook includes the kernel and does not slow Python, divided 1.71 ms per put and node:
+
+| Part | ms |
+|---|---|
+| Wake-ups, sockets, TLS and frames | 0.64 |
+| The log's state machine and driver | 0.41 |
+| Applying the entry | 0.39 |
+| The leader's request, with the embedding | 0.15 |
+| Position reports, status and timers | 0.12 |
+
+The first row alone is the target, so the conclusion stands. We did not move replication to a Python thread: that would meet the number, but the loop would wait as long for the GIL.
+
+| Change | Gain by itself |
+|---|---|
+| A turn's messages are written at its end, instead of in a further turn of the loop | 1.65 and 1.44 ms to 1.51 and 1.40 on an idle site: within the noise |
+| The pair filters read 64 keys per step instead of one per id | Not measured afterwards. After a restart, each put had paid 0.12 ms for two seeks, until one put per stored pair had passed. |
+
+At 9bd1d550, alternated with c6df0b5 as in [loop-scan-limit.md](loop-scan-limit.md#result), a put took 1.46, 1.70 and 1.58 ms against 1.58, 2.15 and 1.72 on an idle site,
+and 1.27, 2.06 and 1.15 against 1.33, 2.04 and 1.57 beside searches. **That is 0.8 to 0.9, and the target is missed.**

@@ -11,6 +11,7 @@ import struct
 import time
 from collections import Counter
 
+from tenbridge import executor, service
 from tenbridge.audit import log
 from tenbridge.fanout import routing
 from tenbridge.gateway.search import batching, document_fetch, engine, sites, turns
@@ -20,6 +21,7 @@ from tenbridge.node.builds import term_indexing
 from tenbridge.node.search import costs, row_reads
 from tenbridge.node.search.backups import BackupRequests
 from tenbridge.node.search.router import SiteSearch
+from tenbridge.node.search.short_scans import ShortScanPool
 from tenbridge.node.state import backlog
 from tenbridge.web.record_waits import RecordWaits
 
@@ -121,12 +123,39 @@ def prefer_first_node() -> None:
     routing.Route.__init__ = create_fixed_route
 
 
-def set_loop_time_slice(slice_s: float) -> None:
+def set_loop_time_slice(slice_s: float, is_inherited: float = 0) -> None:
     """From Linux 6.12 on, the event loop then preempts threads with the default slice. For x86-64 only."""
-    sched_setattr, reset_on_fork = 314, 1
+    sched_setattr, reset_on_fork = 314, not is_inherited
     attributes = struct.pack("IIQiIQQQ", 48, 0, reset_on_fork, 0, 0, int(1e9 * slice_s), 0, 0)
     if ctypes.CDLL(None).syscall(sched_setattr, 0, attributes, 0):
         raise OSError(f"sched_setattr refused slice_s={slice_s}")
+
+
+def set_thread_slices(python_slice_s: float, scan_slice_s: float) -> None:
+    """0 is the default slice. journal/loop-scan-limit.md has this and the next variant."""
+    submit_scan = ShortScanPool.submit_scan
+
+    def start_threads(*arguments):
+        ShortScanPool.submit_scan = submit_scan
+        set_loop_time_slice(scan_slice_s, is_inherited=True)
+        try:
+            return submit_scan(*arguments)
+        finally:
+            set_loop_time_slice(python_slice_s, is_inherited=True)
+
+    set_loop_time_slice(python_slice_s, is_inherited=True)
+    ShortScanPool.submit_scan = start_threads
+
+
+def prefer_loop_at_gil(switch_interval_s: float, timer_slack_s: float) -> None:
+    """The timer slack delays the Python scan threads' requests for the GIL, but not the event loop's."""
+    run_jobs, set_timer_slack = executor.ScanExecutor._run_jobs, 29
+
+    def run_with_slack(scan_executor) -> None:
+        ctypes.CDLL(None).prctl(set_timer_slack, ctypes.c_ulong(int(1e9 * timer_slack_s)), 0, 0, 0)
+        run_jobs(scan_executor)
+
+    service.GIL_SWITCH_INTERVAL_S, executor.ScanExecutor._run_jobs = switch_interval_s, run_with_slack
 
 
 def set_loop_scan_limit(max_scan_s: float = -1.0) -> None:
