@@ -31,7 +31,7 @@ The simulators of `tests/simulation` pass unchanged. They cover the log's states
 | Path | Contents | If lost |
 |---|---|---|
 | `log/shard-N/` | The shard's log and current term, and snapshots in transit | Copied from peers |
-| `documents/shard-N/` | RocksDB: texts, metadata, backbone features, training pairs, deleted ids, access requests, idempotency keys. Shard 0 adds the policy, tokens, manifests and [watches](../docs/how-to/watches.md#design). | Copied from peers. See [damaged files](../docs/how-to/repair.md). |
+| `documents/shard-N/` | RocksDB: texts, metadata, backbone features, training pairs, deleted ids, access requests, idempotency keys. Shard 0 adds the policy, tokens, manifests and [watches](../docs/how-to/watches.md#how-watches-work). | Copied from peers. See [damaged files](../docs/how-to/repair.md). |
 | `record.msgpack` | The newest rollout record, which decides the index slots at start | Learned from the log |
 | `indexes/DIGEST/` | At most two indexes | Copied from peers, or embedded again |
 | `terms/shard-N/` | Segments of the term index | Built again from `documents/` |
