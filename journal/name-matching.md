@@ -29,3 +29,43 @@ Of the rest, half is the sequential read and its lookups. The benchmark's refere
 - A four-letter word may gain a letter, so that `Rosi` finds `Rossi` as `Rossi` finds `Rosi`. That adds `Sarah` for `Sara`, and `Erica` for `Eric`.
 - The first limit was 2 KiB of names. Folding can turn one character into 18 Arabic letters, whose edits would have made a table of tens of megabytes. The limit is now on the table.
 - The benchmark's IBANs shared account numbers across bank codes, which gave 20,000 correct notices on the terminal. Beyond 50 lines they now go to a file.
+
+## Names as customer lists write them
+
+**Problem.** The rules were made for a clean name against a messy text, but the typed side is as messy. `Dr. Maria Rossi`, `ROSSI MARIA ANNA` and `Maria & Paul Rossi` all missed `Maria Rossi`,
+and `screen` then reported a clear row. The first 107 pairs hid that, because none had a title or a second person on the typed side.
+
+| Option | Result |
+|---|---|
+| Any two words of the typed name suffice | Not built: `Juan Carlos Perez` would list every `Juan Carlos`, and a company every street of its name |
+| Take a leading word in capitals for the family name | Not built: the same list in another letter case would give other matches |
+| A list of given names decides the order | Not built: it would fail silently for the names that it lacks |
+| Clean the cell in `screen` only | Not built: HTTP, the console and watches would still miss |
+| **Readings of the typed value, and a boundary for an omitted last word** | Built |
+
+`terms/name_readings.py` derives the readings, and each is a further name of the table that credits its owner. So the protocol's results and the joined tables of watches are unchanged.
+The value as typed keeps only its exact keys, to tell `exact` from `variant`, so a title adds about 0.3 KB instead of 8.
+
+The matcher lets a text lack the last of three or more parts, since that may be a middle name. It then needs a *boundary*: no further name where the missing one would stand.
+That rejects `Maria Anna Kowalska` for `Maria Anna Rossi`. It costs `POPESCU ION RENT` for `POPESCU ION VASILE`, which is a known issue, and it reads the documents that have only the first two words.
+
+I wrote and labelled each set of pairs after the rules that it first measured. Precision / recall of all matches:
+
+| Pairs | Before | First run | Now |
+|---|---|---|---|
+| The first 107, used for tuning | 0.78 / 0.76 | | 0.82 / 0.83 together with the next |
+| 112, mostly messy typed values. Tuned on after their first run. | 0.53 / 0.14 | 0.77 / 0.77 | |
+| 102, held out | 0.65 / 0.39 | 0.79 / 0.85 | 0.80 / 0.85 |
+
+The second set led to further listed words and four rules: a leading abbreviation is a title, a lower-case note is no alias, a legal form may lead, and a company gains no middle word. The third showed one defect,
+`victor named a price`, where `a` counted as an initial beside a middle name; nothing else was changed after it. All labels are model-labelled, by the author of the rules, so they are not independent.
+
+**Precision hardly moves, on purpose.** Of the 13 false matches that remain, 10 satisfy the definition: adjacent words in any order and letter case, with one edit or a middle name. `mark down`, `Hugh Grant, Alice Moore`
+and `Marta Lopez` could be rejected by their case or their neighbours, but the same rules would drop `Paid Rossi, Maria Luisa` and a note in lower case. A false match costs a reader seconds, and a miss is invisible.
+
+The screening benchmark is unchanged by all this: 12.4 to 14.2 s, and the same 43,286 matches. Its names have two words, so it does not measure the further reads of longer ones.
+
+Wrong on the way: patterns that began with `[\s,(]+` took 2 s on 4,000 spaces, and one reading per note was quadratic too. `Hans Born Meyer` and `Tan Nee Wah` were read as birth names, which left one word to search.
+
+Terms got the cheap half of this. `terms/respellings.py` adds joined, split, abbreviated and padded spellings as possible matches on the query's side, so the index is unchanged, and the notice names the spelling.
+An attached extension and an account inside a longer number need keys in the index, and remain known issues.

@@ -14,7 +14,7 @@ Only the last was built. The others failed on a requirement, not on a measuremen
 |---|---|
 | Repeat each search, and compare the hits | Costs one search per watch and interval, however idle the bank is. Top k hides matches. It needs a model version, so it stops at cutovers. |
 | Percolate at the watched bank when a put is applied | Puts other banks' state in every shard's log, and their matching on the write path |
-| Keep each overwritten text, and compare old with new | Doubles the cost of an overwrite. An erasure, or a restore that renumbers rows, takes the old text away, and gives false events. |
+| Only keep each overwritten text, and compare old with new | Doubles the cost of an overwrite. An erasure, or a restore that renumbers rows, takes the old text away, and gives false events. |
 | **Poll new rows, and keep the set of known records at the asking bank** | |
 
 The set holds a digest of each record that matched at the creation (the *baseline*), and of each that has had an event. Recording a match is then idempotent,
@@ -80,20 +80,46 @@ Found while building, none by a fault run:
 - A poll of several pages counted as a check of the time of its last page, so a backlog could show as `current`.
 - The SDK's restore sends only the state keys that it knows, so the first test of a restore lost every watch.
 
+## Matches that stop and start again
+
+**Problem.** The set of known records cannot tell a rewrite from a new start. An old match that was resolved and reopened never gave an event, and a bank that answered late gave one for every rewritten old match.
+Both need the text that a put has replaced. I had rejected keeping it, for its cost and because erasure removes it.
+
+| Option | Why not |
+|---|---|
+| Report the records that stop matching | The watched bank would need every baseline, and a stop and a start between two polls stay invisible |
+| Evaluate the dead rows in the term index | It has no word order for names, and a merge drops those rows at any time |
+| Store the added words of each overwrite | Reads and tokenises the old text on the write path, and misses excluded terms and filters |
+| Move the old record to a history key | One read per overwritten row, on the event loop |
+| **Delete the old record later** | |
+
+These were rejected by reasoning. A put now leaves the replaced records where they are, and writes one entry with its time and their rows. The put 131,072 rows later deletes both, and so does any erasure.
+Only the export and `read_live_records` had relied on a dead row having no record. A scan follows a match back through its versions, each in a term index of its own, so `RowMatcher` still decides every match.
+It returns the time of the put that began the match. The asking bank compares that with the time of its baseline, so recording a match is still idempotent, and positions are still only an optimisation.
+
+- **Times, not revisions,** because revisions reveal a bank's size. A baseline's time is at least that of each shard's last put, so a leader's fast clock gives no false event.
+- **An unknown history counts as unchanged.** The other choice would give an event for every rewritten old match at each scan from row 0.
+- A baseline of several steps ended with the rows of its first. An old match that was rewritten between two steps was in none of them, and gave a false event. It now ends with the last row of one snapshot.
+
+`--seed 1 --duration 100 --sites 3` passed with 4,500 required events. My change of the checker only allowed the new events. Its review made it require them, and five further runs passed with 63,662.
+
+## Plain searches beside watches
+
+`python -m benchmarks.watch_interference --documents 100000 --node-cores 8`: two banks with 10,000 watches of each other, 20 puts/s each and 100 searches/s, in alternating windows of 15 s. The machine had a load average of 20 to 60.
+
+| Per node | Cores, suspended | Cores, polling | p50 ms, suspended / polling | p99 ms, suspended / polling |
+|---|---|---|---|---|
+| Before | 0.24, 0.26, 0.25 | 0.37, 0.41, 0.41 | 9.4, 10.4, 14.4 / 9.3, 11.2, 11.6 | 35, 32, 66 / 24, 42, 50 |
+| After | 0.28, 0.25, 0.25 | 0.32, 0.31, 0.31 | 12.3, 9.4, 8.8 / 14.6, 9.6, 9.1 | 39, 24, 23 / 48, 42, 30 |
+| After, six pairs of 12 s with 50,000 documents | 0.23 to 0.25 | 0.28 to 0.31 | 9.5 to 13.2 / 9.8 to 13.3 | 22 to 99 / 20 to 105 |
+
+The second row looks like a slower tail, and the third was run to check that. Its medians over the windows are 10.8 / 11.2 ms for p50, and 35 / 36 ms for p99. In it, the event loop took 13.2% of a core
+without polls and 14.1% with them. The rest is the watch thread, whose native calls release the GIL. An idle machine, and nodes that are short of cores, were not measured.
+
+The gap was CPU: scanning 3 new rows of a shard took 14 ms. Each page built its filter of name hashes in every call, and probed segments that held mostly older rows.
+Keeping the filter, and indexing up to 16 new rows by themselves, gives 4.4 ms. With the filter alone, 250 rows take 13 ms instead of 19. A longer interval for many watches would have saved as much, for later events.
+
 ## Left
 
-- A document that matched at the creation never gives an event, even if it stops matching and starts again. Telling that apart needs the baselines at the watched bank, or a marker per deleted
-  and private record. Loaders that delete and put a case again would also get events for what the analyst already knows.
-- A bank that answers late cannot know what a rewritten document held at the creation. That is a known issue.
-
-## Polling as implemented
-
-Shard 0 of the asking bank replicates its watches and events, so they follow its moves and [backups](../docs/how-to/backup.md). `backup restore` imports them with shard 0,
-unless that shard has had watches of its own. Events after the backup come again, with their former `event_id`. [Erasure](../docs/how-to/erasure.md) removes a deleted watch.
-
-One gateway, the *poller*, asks each bank for the matches among its new rows: every second, or every 0.25 s per member, up to 15 s. Another gateway takes over after 8 s.
-A new watch first gets each bank's existing matches, whose digests the log keeps with those of its events. So a scan can be repeated without a second event, as
-all are after a restore or a change of the watched bank's policy. A scan dates each match by the put with which it began, from up to 64 overwritten versions. A shard keeps those until an
-[erasure](../docs/how-to/erasure.md), or for 131,072 further rows. The clocks within each bank must agree to 0.25 s.
-
-Of a watch, the watched bank stores only [audit records](../docs/how-to/access-control.md#audit). See [what it learns](../docs/reference/security.md#what-each-party-learns).
+- An erasure between a write and the next poll removes the evidence, also the one that follows a replica's move or new copy. That is a known issue. That pass could spare young versions, but must still remove all that a receipt or the deadline covers.
+- A share filter or released field that hides an old match and shows it again gives no event. The bank does not keep its earlier policies.
