@@ -92,6 +92,40 @@ A small search, put or delete takes 9 to 13 ms, against 3 to 8 ms with 0.1.0. Th
 | Restore from nothing, until healthy | 5.3/13.4 | Site down |
 | Restore, all missing | 1.3/15.3 | Site empty |
 
+## Every interface with 10,000 / 1M documents
+
+Commit 9bd1d550 with `--replicas 1`, one run each at a load average of about 20. Median milliseconds of 15 requests, or of 3 for the CLI and the console. Over HTTP, an export is only its first page.
+
+| Operation | HTTP | `Client` | `AsyncClient` | CLI | Console |
+|---|---:|---:|---:|---:|---:|
+| Search, page 2 | 6/14 | 7/15 | 7/16 | 648/579 | 32/42 |
+| Search, page 50 | 6/18 | 7/19 | 8/22 | 593/614 | 72/81 |
+| Search, excluded phrase | 9/8 | 8/9 | 9/9 | 637/591 | 65/67 |
+| Search, 1 name | 6/14 | 7/13 | 8/14 | 605/591 | 57/58 |
+| Search, 64 names | 28/104 | 26/102 | 28/108 | 618/760 | 107/196 |
+| Export a 1% filter | 6/30 | 8/426 | 9/473 | 692/1,763 | 19/693 |
+| Screen 1,000 names and accounts |  |  |  | 1,298/3,576 |  |
+| Watch an account | 16/18 | 17/19 | 18/20 | 624/612 | 43/35 |
+| Watch a name | 21/29 | 20/29 | 20/29 | 545/667 | 37/56 |
+| Watch a word of 0.3% | 22/88 | 24/88 | 21/89 | 748/720 | 57/131 |
+| List the watches | 6/5 | 7/6 | 7/7 | 709/589 | 90/87 |
+| List 1,000 watch events | 9/10 | 11/12 | 13/14 | 641/581 | 91/79 |
+| Delete a watch | 5/5 | 6/5 | 6/6 | 609/622 | 52/52 |
+| Send feedback | 5/5 | 5/5 | 6/6 | 568/590 | 23/20 |
+| List 10,000 records | 24/20 | 29/26 | 36/26 |  |  |
+| List all records |  | 40/2,494 | 42/2,848 | 558/3,593 |  |
+| Load 30 PDF, DOCX and e-mails |  |  |  | 1,398/1,294 |  |
+| Member's search | 6/7 | 8/7 | 8/8 | 578/577 | 65/66 |
+| Member's search, 50% shared | 7/8 | 7/9 | 8/10 | 634/572 | 63/54 |
+| Member's search, 1% shared | 7/8 | 8/8 | 8/9 | 551/578 | 54/72 |
+| Member's search, new filter | 8/18 | 14/19 | 11/19 | 608/677 | 52/66 |
+| Change a share filter | 22/40 | 40/34 | 26/34 | 555/647 |  |
+
+The worst gap was in the console, which had not been timed beyond its second page. Page 50 took 830 ms against 61 for page 2, and the run did not reach page 50 of 100 hits within its time limit.
+Each page rebuilt all earlier hits, which also lost their feedback marks. Keeping the items, and laying out only those in view, gave 61 ms in the next run. The two changes were not timed apart.
+
+The next was the CLI's export of 10,000 hits, 1.2 s beyond its start-up against the SDK's 0.4 s. A faster escaping pattern saves 0.23 s in isolation, but the whole command then took 1,711 ms, which is within the noise.
+
 ## Earlier runs with 10,000 / 1M documents
 
 Median milliseconds of earlier commits with `--replicas 1`, on a machine with a load average of 40 to 50.
