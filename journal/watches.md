@@ -102,6 +102,7 @@ It returns the time of the put that began the match. The asking bank compares th
 - A baseline of several steps ended with the rows of its first. An old match that was rewritten between two steps was in none of them, and gave a false event. It now ends with the last row of one snapshot.
 
 `--seed 1 --duration 100 --sites 3` passed with 4,500 required events. My change of the checker only allowed the new events. Its review made it require them, and five further runs passed with 63,662.
+So did `--seed 3606 --duration 200 --sites 3 --spares 2 --gateway-processes 2` on the final code, with 18,413.
 
 ## Plain searches beside watches
 
@@ -123,3 +124,15 @@ Keeping the filter, and indexing up to 16 new rows by themselves, gives 4.4 ms. 
 
 - An erasure between a write and the next poll removes the evidence, also the one that follows a replica's move or new copy. That is a known issue. That pass could spare young versions, but must still remove all that a receipt or the deadline covers.
 - A share filter or released field that hides an old match and shows it again gives no event. The bank does not keep its earlier policies.
+
+## Polling as implemented
+
+Shard 0 of the asking bank replicates its watches and events, so they follow its moves and [backups](../docs/how-to/backup.md). `backup restore` imports them with shard 0,
+unless that shard has had watches of its own. Events after the backup come again, with their former `event_id`. [Erasure](../docs/how-to/erasure.md) removes a deleted watch.
+
+One gateway, the *poller*, asks each bank for the matches among its new rows: every second, or every 0.25 s per member, up to 15 s. Another gateway takes over after 8 s.
+A new watch first gets each bank's existing matches, whose digests the log keeps with those of its events. So a scan can be repeated without a second event, as
+all are after a restore or a change of the watched bank's policy. A scan dates each match by the put with which it began, from up to 64 overwritten versions. A shard keeps those until an
+[erasure](../docs/how-to/erasure.md), or for 131,072 further rows. The clocks within each bank must agree to 0.25 s.
+
+Of a watch, the watched bank stores only [audit records](../docs/how-to/access-control.md#audit). See [what it learns](../docs/reference/security.md#what-each-party-learns).
