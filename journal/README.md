@@ -7,6 +7,7 @@ The causes of fixed bugs are in [`bugs/`](bugs/README.md).
 - [Applying an administrative change once](administrative-retries.md)
 - [Auditing every search at 40 sites](audit-log.md)
 - [The audit log records the hits that a member received](audit-of-hits.md)
+- [What a search waits for at the audit logs](audit-waits.md)
 - [One background budget](background-budget.md)
 - [Making migrations yield to searches](background-work.md)
 - [Backup and restore](backup-and-restore.md)
@@ -30,10 +31,12 @@ The causes of fixed bugs are in [`bugs/`](bugs/README.md).
 - [What the code assumed about its libraries](dependency-mismatches.md)
 - [PDF, Word, e-mail and workbooks](document-extraction.md)
 - [Measurements of the vector index up to commit c6df0b5](earlier-index-measurements.md)
+- [A proxy's early 413](early-413.md)
 - [Erasure must not depend on its readers](erasure-obstacles.md)
 - [Erasure](erasure.md)
 - [From 1,800 to 3,000 queries/s on one machine](exchange-cost.md)
 - [Failure scenarios on real processes](failure-scenarios.md)
+- [Power loss and partitions on separate machines](faults-on-separate-machines.md)
 - [Feature levels](feature-levels.md)
 - [Training on analysts' feedback](feedback.md)
 - [Exact numbers in range filters](filter-keys.md)
@@ -56,6 +59,7 @@ The causes of fixed bugs are in [`bugs/`](bugs/README.md).
 - [Load shedding at the gateway](load-shedding.md)
 - [An independent trial of the loader and of records](loader-and-records-trial.md)
 - [The local launcher](local-launcher.md)
+- [Which scans run in the event loop, and what an exchange still costs](loop-scan-limit.md)
 - [The machine profile with release 0.1.0](machine-profile-0.1.0.md)
 - [Confirming a version by a majority](majority-confirmation.md)
 - [Changing the members without moving a version backward](membership-changes.md)
@@ -65,8 +69,6 @@ The causes of fixed bugs are in [`bugs/`](bugs/README.md).
 - [Matching names](name-matching.md)
 - [Names in published models](names-in-models.md)
 - [A native index instead of faiss](native-index.md)
-- [Which scans run in the event loop, and what an exchange still costs](loop-scan-limit.md)
-- [What a search waits for at the audit logs](audit-waits.md)
 - [What an exchange costs a node, and the native scan threads](native-scan-threads.md)
 - [A search missed a copy of its query](nearest-lists.md)
 - [A new user's trial](new-user-trial.md)
@@ -95,7 +97,6 @@ The causes of fixed bugs are in [`bugs/`](bugs/README.md).
 - [The release gate](release-gate.md)
 - [What a moved replica copies](replica-copies.md)
 - [What a replica set costs on separate machines](replica-set-cost.md)
-- [The proof at 400M documents](the-400m-proof.md)
 - [One replica state and one health signal](replica-state-and-health.md)
 - [Barriers need not wait for a replica that has long been down](replication-barriers.md)
 - [Recovery from old disks, and how the shard log is checked](replication-recovery.md)
@@ -131,6 +132,7 @@ The causes of fixed bugs are in [`bugs/`](bugs/README.md).
 - [Term statistics in rounds](term-statistics.md)
 - [Opaque ids for text files](text-file-ids.md)
 - [Text normalisation](text-normalisation.md)
+- [The proof at 400M documents](the-400m-proof.md)
 - [The transformer encoder](transformer-encoder.md)
 - [The cost of one exchange](transport-cost.md)
 - [A load validates all input before it writes](two-phase-load.md)
