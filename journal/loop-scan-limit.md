@@ -74,11 +74,15 @@ Side by side was a mistake for the latency at 4,500/s: the event loops are about
 | Stub of 1 MB at 1,500/s: CPU, µs | 1,028, 1,169, 1,111 | 762, 728, 866 |
 | Stub of 1 MB at 4,500/s: p99.9, ms | 176, 225, 120 | **314, 309, 470**, with 2% to 20% refused |
 | Stub of 0.6 MB, which takes the intended 0.2 ms, at a load average of 13, 30 and 52 | 32, 213, 229 | 18, 140, 60 |
+| The same again, at a load average of 12 to 20 | 81, 50, 91 | 19, 54, 20 |
+| Its CPU per exchange, µs | 596, 597, 613 | 433, 474, 450 |
+| Real scans in those runs: p99.9 of the answered, ms | 712, 733, 658 | 28, 36, 30 |
 
 **With the 1 MB stub, the new build is worse than the old.** That stub takes 0.14 to 0.17 ms per query on this machine, so its estimate crosses the new limit. It cannot run in the native threads, and falls back to Python threads
 through an exception, which no real plain scan does. In single runs, the p99.9 was 119 ms with the new limit, 38 ms with the old one, 35 ms at c413f57c, and 72 ms with real scans. A native stub would settle it.
 
-**Missed:** half of the CPU per exchange (0.60 on the EPYC, 0.69 on the Xeon), and a p99.9 of 40 ms at 4,500/s, which one run in three met with the lighter stub.
+**Missed:** half of the CPU per exchange (0.60 on the EPYC, 0.69 on the Xeon). A p99.9 of 40 ms at 4,500/s held only in the last series, with real scans and in two of three runs with the lighter stub.
+We chose both that stub and that quieter time after the first series had failed.
 
 **Goodput** holds with real scans: at 14,000 exchanges/s, nodes of one core answered 6,751, 5,774 and 5,518 queries/s, and 5,947 in the windows of 2,900 exchanges/s between them, whose p99 was already 59 to 100 ms.
 An earlier run gave 5,157 at 13,000/s, against a peak of 5,604. Nothing was changed for it. The earlier 62% with a stub stands, since a refusal costs about a tenth of such an exchange.
