@@ -88,3 +88,7 @@ One run per commit, with all nodes on one idle 32-core machine and one disk. No 
 
 The spare copied 3.8 GB and stored 6.0 GB, which takes 3 s at 10 Gbit/s and 4.6 s on that disk. The databases took 30 s, and the term index 46 s more.
 After a move, the nodes rebuild their segments at idle priority.
+
+The 490 failures did not recur at 900,000 documents and 150 searches/s (e8ec9eeb, one run, a load average of 45). Moves from 3 to 6 nodes, back to 3 and to a spare took 25, 23 and 40 s.
+None of their 15,876 searches and 4,259 puts failed, and the search p99 was 64 to 69 ms, against 44 ms before. The site is a fifth of that size, so the cause stays unproven.
+Continuous moves under faults [slow a build](promise-check.md#runs-before-the-release-of-020).

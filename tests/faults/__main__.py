@@ -2,6 +2,7 @@
 
 import argparse
 import asyncio
+import os
 import shutil
 import sys
 from functools import partial
@@ -234,6 +235,9 @@ def run_locally(arguments):
         if arguments.audit:
             machine.collect_audit_logs(recorder)
         if arguments.backups:
+            # After a finalised upgrade, only the newer release may restore a backup.
+            for environment in machine.environments.values():
+                os.environ.update(environment)
             options = [f"--sites={arguments.sites}", f"--shards={arguments.shards}"]
             asyncio.run(restore_backups(load_history(output_directory), recorder, options))
     has_passed = check_history(output_directory)
