@@ -730,8 +730,54 @@ The fault runs had `--sites 3 --documents 2000 --writers 2 --nodes-per-site 3 --
 | `--seed 9105 --duration 200 --cursors --gateway-processes 2 --spares 2` | 8c44bc13 | 26 | No violation in 18,565 answered searches, 3,807 pages, 28 cutovers and 58 moved replicas |
 | `--seed 9106 --duration 180 --watches --demotions --gateway-processes 2` | ac6250a0 | 18 | No violation in 21,917 events; the longest delay was 9.2 s |
 
+## Runs after demotions, moves and upgrades
+
+One run each, on a 32-core machine with a load average of 22 to 85, mostly from other work. All have `--sites 3 --documents 2000 --writers 2`,
+and `--duration 240 --nodes-per-site 3 --shards 2` unless the row differs.
+
+| Options of `run` | Commit | Cores | Faults | Cutovers | Replicas moved | Searches answered | Violations |
+|---|---|---|---|---|---|---|---|
+| `--seed 3 --upgrades --slow-disks` | 524a02a | 32 | 40 | 32 | | 25,848 of 27,739 | None |
+| `--seed 807 --duration 180 --spares 2 --demotions --slow-disks` | 801a032 | 32 | 24 | 20 | 60 | 17,876 of 18,458 | None |
+| `--seed 806 --shards 4 --spares 3` | 8a8f540 | 32 | 43 | 34 | 211 | 26,569 of 28,743 | None |
+| `--seed 804 --gateway-processes 3` | edbadf0 | 32 | 44 | 22 | | 20,955 of 21,947 | None |
+| `--seed 805 --nodes-per-site 4 --shards 4` | c19bdcc | 32 | 49 | 20 | | 22,208 of 23,263 | None |
+| `--seed 801 --demotions` | c19bdcc | 32 | 28 | 22 | | 23,542 of 25,199 | None |
+| `--seed 803 --spares 2 --demotions --searchers 1` | d203ce6 | 4 | 24 | 7 | 36 | 14,959 of 16,388 | None |
+| `--seed 802 --spares 3 --searchers 1` | d203ce6 | 4 | 27 | 12 | 53 | 13,849 of 15,031 | **Late answers** |
+| The same | 47a81fa | 4 | 28 | 9 | 45 | 13,617 of 15,440 | **Three without a response** |
+
+P1 to P10 held in all. Both failed runs had saturated cores. In the first, 14 searches of a burst were answered about 11 ms late; in the second, [the check's client stalled](../../journal/second-attempts.md#seed-802).
+
+## Runs before the release of 0.2.0
+
+The [promise map](promise-map.md) has the new checkers, the runs with planted defects, and the reviews. Each of these ran on a shared 32-core machine at a load average of 11 to 66.
+The options other than those shown were `--sites 3 --nodes-per-site 3 --shards 2`, and 1,000 to 4,000 documents per site.
+
+| Seed | Options of `run` | Commit | Seconds | Result |
+|---|---|---|---|---|
+| 1001 | `--audit --tokens --listings --cursors --slow-disks` | aa920305 | 60 | Passed |
+| 1002 | `--audit --tokens --listings --slow-disks --gateway-processes 2` | aa920305 | 240 | Passed; 44 faults, 22,683 of 24,097 searches |
+| 1 | The new run of CI, three times | a082a99d, 815aa5cf | 30 | Passed |
+| 1004 | `--audit --slow-disks --backups` | a082a99d | 200 | Passed; 50 faults, 9 of 57 backups restored |
+| 1005 | `--watches --audit --spares 2` | d39e818e | 120 | Passed; 10,257 events |
+| 1006 | The main configuration | 47a81faa | 400 | Passed; 69 faults, 47,915 of 53,000 searches |
+| 1007 | `--sites 5 --nodes-per-site 6 --shards 4 --documents 8000 --large-k --audit --slow-disks` | 9d2d6363 | 200 | Passed; 49 faults, 38,557 of 40,354 searches |
+| 1 | CI's run of watches, three times, with the stricter checker | 9d2d6363 | 20 | Passed |
+| 1008 | `--sites 4 --nodes-per-site 4 --shards 3 --watches --slow-disks` | 9d2d6363 | 240 | Passed; 79,391 events |
+| 1009 | `--spares 3 --shards 4 --documents 25000 --writers 2 --audit --listings --tokens` | 584283bb | 300 | **Failed `deadlines`:** 57 of 194. 73 faults, 206 moved replicas. |
+| 1009 | The same, to see whether that was new | c413f57c | 70 | **Failed `confirmations`:** 15 of 170 |
+| 1010 | `--upgrades --cursors --backups --audit` | 91e4c2ef | 180 | Passed; 39 faults, 3,646 pages |
+
+**Seed 1009.** 56 of the 57 searches were one burst, answered in 508 to 521 of their 1,000 ms, but without the asking site, which was `version_not_ready`. That site was resized five times during one build,
+which took 58 s, against 12.5 s at `reembed_rate_limit`. The other sites, which were resized too, took 25 to 30 s. With the harness's `rollout_timeout_s` of 8, it was missing for 14 s, and then intermittently for 15 s.
+At c413f57c another site's build was unfinished after 60 s. Why moves slow a build that much was not established. Neither the system nor the check was changed, and the manual now advises resizing between rollouts.
+
+**The final source,** 9b5d362d, has its runs in the [guarantees](../docs/reference/guarantees.md#results). The main one lasted 780 s instead of 1,800, and up to three ran at once, beside the whole test suite.
+No audit record was lost in the 39 kills that followed a response. **Run 2005 failed `backups`** with five refused restores: the harness started the older release for backups of a finalised site, and that refuses them as documented.
+Seed 1010 had passed the same options by chance. The harness was corrected, the same backups were restored with the newer release, and the same history then passed.
+
 ## Not covered
 
-Drifting or frozen clocks on real processes (only steps were injected), network traffic for P9, and corpora beyond
-30,000 documents per site. Backups, quotas, tokens, `trace`, `send_terms`, the scaling of gateway processes with load, the limits on responses, reads and access requests, erased vectors
-and audit records other than those of searches have only their own tests.
+Drifting or frozen clocks on real processes (only steps were injected), network traffic for P9, and corpora beyond 30,000 documents per site.
+The [promise map](promise-map.md#the-map) lists the promises that have only their own tests, as do `trace`, the scaling of gateway processes, the limits on responses and erased vectors.
