@@ -522,7 +522,7 @@ violated: 71 faults, of which 11 were slow disks, 31 cutovers, and 48,072 of 56,
 after a fault, so the ranking checker's recovery time fell from 15 s to 5 s. The allowances for late answers stay, because their cause does: 82 of the 617
 searches that waited were late, by up to 184 ms, or failed, all within three single seconds.
 
-**On 7860e9d,** run 92's options passed once without and once with `--slow-disks`; [README.md](../tests/faults/README.md#results) has the figures.
+**On 7860e9d,** run 92's options passed once without and once with `--slow-disks`, with 97 and 77 faults.
 
 **A second, independent checker** made nine runs on 308960d. Seven passed, one was invalid because its harness emptied several disks of a shard, and one showed a
 failed round's retry starting a new round. It made eleven runs with 1,065 faults on a783a12 to 4643f6f, of which nine passed. Its user attributed the two failures,
@@ -747,7 +747,7 @@ and `--duration 240 --nodes-per-site 3 --shards 2` unless the row differs.
 | `--seed 802 --spares 3 --searchers 1` | d203ce6 | 4 | 27 | 12 | 53 | 13,849 of 15,031 | **Late answers** |
 | The same | 47a81fa | 4 | 28 | 9 | 45 | 13,617 of 15,440 | **Three without a response** |
 
-P1 to P10 held in all. Both failed runs had saturated cores. In the first, 14 searches of a burst were answered about 11 ms late; in the second, [the check's client stalled](../../journal/second-attempts.md#seed-802).
+P1 to P10 held in all. Both failed runs had saturated cores. In the first, 14 searches of a burst were answered about 11 ms late; in the second, [the check's client stalled](second-attempts.md#seed-802).
 
 ## Runs before the release of 0.2.0
 
