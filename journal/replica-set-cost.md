@@ -61,3 +61,19 @@ That needs all 40 sites on their own machines, but not their documents. 40M docu
 
 **The prediction was too hopeful about the tail:** p99 was 269 ms at 1,000 queries/s, and 3,000 had 5.5% misses. A set cost 1.4 ms per query at 1,000 queries/s and 0.85 at 3,000.
 [Where the time goes](where-the-time-goes.md#40m-documents-with-a5103a66) has the table.
+
+## At 400M documents
+
+The [run with c7f9f79d](the-400m-proof.md) had Zen 5 processors under all 174 nodes. These are the node processes' CPU times in one window of 15 s per rate, without a running migration, and without workers and tunnels. The fit is over the 26 sites with one set.
+
+| Queries/s | Fit, ms per query and set | Mean at 2.4M, 4.3M and 8.3M documents per node | The 14 larger sites' sets, at 8.2M | Cores of all nodes | By the layout's formula |
+|---|---|---|---|---|---|
+| 300 | 1.54 + 0.33 √M | 2.07, 2.19, 2.50 | 2.13 | 38 | 43 |
+| 1,000 | 0.86 + 0.32 √M | 1.36, 1.52, 1.79 | 1.64 | 94 | 144 |
+| 2,000, after migrations | 0.52 + 0.33 √M | 1.05, 1.16, 1.46 | 1.34 | 151 | 287 |
+| 3,000 | 0.41 + 0.32 √M | 0.89, 1.10, 1.32 | 1.26 | 210 | 431 |
+
+**The square root held, but the layout's cost was twice too high.** The faster processors and that day's changes to the scan both have a part; we cannot separate them. The scan's term does not depend on the rate, and the fixed one shrinks as batches grow.
+
+`benchmarks/layout.py` keeps its constants. The same pool had given us Zen 3 hours earlier, and even with this reserve, two small sites shed searches at 3,000 queries/s. The formula had given the small sites the fewest cores,
+although their fixed cost is as high as anyone's. A next layout should move cores from the large sites to them, and take the gateways off their nodes' machines. That was not run.
