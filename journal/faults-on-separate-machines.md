@@ -20,3 +20,5 @@ The answer check reported two kinds of violation, and neither was the product's:
 - A document of the extra writer, which the driver's history lacks, was a hit.
 - One response just after the restart had dense scores. Its gateway had started before its nodes, could not read `send_terms`, and [ranked densely](bugs/send-terms-copy-never-expires.md), as the manual says.
   The benchmark ignored a response's `ranking`: it counted such a cheaper search as a success, unless it happened to be sampled. It now counts each as a miss.
+
+[The 400M series](the-400m-proof.md#every-run) repeated all three faults at full size.
