@@ -13,7 +13,7 @@ Latency needed a check that costs one machine, needs no privileges, and also mea
 ## Method
 
 Each series had a fresh 32-core AMD EPYC virtual machine (family 25, model 1) with CPython 3.13, 2M documents, seed 7 and both stall models.
-[one-machine.md](../docs/performance/one-machine.md) has the commands. The commits alternated, each repetition restarted its cluster, and cells list the
+The commands are [below](#commands-of-series-1-to-4). The commits alternated, each repetition restarted its cluster, and cells list the
 repetitions in order. 315b27b injects request stalls itself, so its router knows of them; it scanned 1% more for hedges, and 43650bd 11%.
 No run broke a promise. The full sizes were not tried, for lack of disk.
 
@@ -69,3 +69,69 @@ and the machine is still overloaded. `distant` was not repeated with that change
 
 Both commits loaded at the same time on one machine, so those rates are only indicative. 8537feb alone loaded 74,700 documents/s.
 We did not examine the larger disk use.
+
+## Commands of series 1 to 4
+
+```sh
+run="python -m benchmarks.run --documents 2000000 --seed 7 --load-processes 2"
+$run --profile distant --directory data/d --rounds 3 --no-migration --min-duration 30   # also --ranking dense
+$run --profile distant --directory data/d --stop                                        # with a migration
+$run --profile machine --directory data/m --rounds 2 --no-migration --min-duration 12 --rate 300 --stop
+```
+
+For another release, add `--tenbridge PATH` and use a new directory.
+
+## Three sites, before and after durable audit records
+
+`python -m benchmarks.run --profile smoke --documents 600000 --rate 300 --seed 7`, on an otherwise idle 32-core AMD EPYC with CPython 3.11.
+The two commits ran alternately, and each cell lists their three runs. No query failed.
+
+| | Commit 4c9f90c | Commit 7860e9d, with complete candidates, verified reads and durable audit records |
+|---|---|---|
+| Servers' CPU per query, ms | 13.4, 13.5, 13.6 | 20.6, 19.5, 19.7 |
+| Search p50, ms | 9.7, 9.8, 9.9 | 20.5, 18.0, 19.1 |
+| Search p99, ms | 35, 36, 38 | 78, 69, 74 |
+| Put p50, ms | 8.6, 8.7, 8.7 | 19.2, 16.5, 17.5 |
+| Delete p50, ms | 8.1, 8.2, 8.3 | 18.2, 15.5, 16.6 |
+| Bulk puts, 1,000 documents/s | 50, 60, 77 | 41, 46, 51 |
+| Anonymous memory, GB | 3.1, 3.2, 3.1 | 3.8, 3.8, 3.7 |
+| Recall@100 | 0.968, 0.981, 0.964 | 1.0000, 1.0000, 0.9997 |
+
+## Release 0.2.0 against c6df0b5 and the first baseline
+
+The final source is 9b5d362d. One 32-core AMD EPYC virtual machine (family 25, model 1, no AVX-512) with CPython 3.11.7 ran `distant` with 1M documents, 3 rounds and seed 4177,
+which nothing had been tuned on. [one-machine.md](../docs/performance/one-machine.md) has the commands. Each repetition restarted its cluster. No run broke a promise or failed a write.
+
+- Each commit ran its own driver, on the same corpus. Only the final driver hedges searches across a site's gateways, which added 8 to 9% of them at 1,000 queries/s.
+- 9c5441c ranks densely, and its router knows of a delayed shard request in advance. It has no `distant` profile, so it ran `--profile machine --sites 10 --pairs 20000 --gateways-per-site 2`,
+  with c6df0b5's `benchmarks/stalls` on its `PYTHONPATH`, and `site_delays.py` hooked after `Network.__init__`. Its nodes and gateways need 50 ms per query, so it got 100 queries/s.
+- The three clusters were prepared at once, which exceeded our limit of 300 s, so the first round completed the preparation. The virtual CPUs also waited 1,290 s for the host in that round,
+  against 38 and 293 s in the others. It is pessimistic for all three commits.
+
+In the order of the runs. A dash is an infinite latency.
+
+| Commit | Queries/s | Window, s | p50 / p99, ms | p99 around the cutover | Misses | CPU ms per query (nodes, gateways, workers) | Re-embedded documents/s | Recall@10 | Put p50 / p99 | Driver's lag, p99 | Stolen cores |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 9c5441c | 100 | 54 | 63 / 425 | 90 | 10 of 5,422 | 153 (57.5, 7.1, 87.9) | 8,775 | 0.9945 | 24 / 579 | 17 | |
+| c6df0b5 | 500 | 15 | 79 / 293 | No migration | 0 of 8,165 | 29.1 (24.3, 4.8) | | 1.0000 | 46 / 399 | | |
+| c6df0b5 | 1,000 | 130 | 169 / - | No cutover | 1,739 of 128,335 | 21.9 (17.2, 3.1, 1.5) | Unfinished | 1.0000 | 103 / 866 | 56 | 4.1 |
+| Final | 500 | 15 | 43 / 180 | No migration | 0 of 8,245 | 21.7 (16.5, 5.2) | | 0.9995 | 14 / 221 | | |
+| Final | 1,000 | 110 | 61 / 749 | 326 | 0 of 108,260 | 20.9 (14.0, 4.4, 2.6) | 4,870 | 0.9997 | 30 / 609 | 107 | 1.9 |
+| 9c5441c | 100 | 42 | 46 / 137 | 94 | 0 of 4,111 | 161 (48.5, 5.9, 106) | 11,179 | 0.9967 | 14 / 276 | 8 | |
+| c6df0b5 | 500 | 15 | 46 / 125 | No migration | 0 of 7,471 | 28.5 (23.8, 4.4) | | 0.9990 | 16 / 197 | | |
+| c6df0b5 | 1,000 | 130 | 88 / 404 | No cutover | 330 of 130,252 | 23.6 (18.3, 3.5, 1.7) | Unfinished | 0.9997 | 45 / 436 | 9 | 0 |
+| Final | 500 | 15 | 41 / 52 | No migration | 0 of 7,451 | 19.3 (14.9, 4.3) | | 1.0000 | 12 / 166 | | |
+| Final | 1,000 | 78 | 48 / 554 | 285 | 0 of 77,889 | 21.2 (13.6, 4.3, 3.3) | 7,433 | 0.9990 | 18 / 500 | 87 | 0 |
+| 9c5441c | 100 | 37 | 43 / 103 | 90 | 0 of 3,546 | 152 (42.5, 5.1, 104) | 13,941 | 0.9965 | 11 / 154 | 5 | |
+| c6df0b5 | 500 | 15 | 52 / 153 | No migration | 0 of 7,968 | 30.3 (25.5, 4.8) | | 0.9985 | 20 / 207 | | |
+| c6df0b5 | 1,000 | 130 | 111 / 637 | No cutover | 301 of 130,737 | 22.4 (17.3, 3.3, 1.7) | Unfinished | 0.9995 | 61 / 509 | 19 | 2.0 |
+| Final | 500 | 15 | 41 / 53 | No migration | 0 of 7,950 | 18.7 (14.5, 4.3) | | 1.0000 | 13 / 113 | | |
+| Final | 1,000 | 97 | 55 / 454 | 619 | 0 of 96,928 | 21.7 (14.3, 4.5, 2.9) | 5,606 | 0.9998 | 23 / 416 | 67 | 0.2 |
+
+- At 500 queries/s the final commit needs a third less CPU, all of it at the nodes, and its p99 is under half in the two quiet rounds.
+- **At 1,000 queries/s its p99 is no better.** In the quiet second round it was worse, 554 against 404 ms, while c6df0b5 refused 0.25% and did half as much of a migration.
+  The driver's own lag was also higher with the final commit. We did not isolate either cause.
+- **nDCG@10 fell:** from 0.750-0.756 to 0.722-0.730 for short queries, and from 0.96 to 0.92 for identifiers. Long queries stayed at 0.82 to 0.84. We did not examine it; rounds with seven or more members
+  now [train only on words that three banks hold](names-in-models.md). The baseline scored 0.37-0.45, 0.06-0.09 and 0.74-0.80.
+- Peak anonymous memory was 7.9-8.4 GB for the baseline, 10.4-10.6 for c6df0b5 and 10.3-10.7 for the final commit.
+- A rehearsal with seed 7 gave 43 / 99 ms for the baseline, and 50 / 405 ms without a miss for commit 9d1248aa.
