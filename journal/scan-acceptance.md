@@ -131,3 +131,44 @@ The roofline is that of [lexical-first-scan.md](lexical-first-scan.md#distance-t
 
 The first difference is above the limit of 0.005, but each cluster trains its own model. Two more trainings per build, searched by brute force with the same queries, gave 0.7565 and 0.7574 against 0.7567 and 0.7559.
 So the three synthetic pairs average -0.003, and one build's trainings differ by up to 0.006. With equal vectors, omitting terms costs at most 0.0003 on each of four models.
+
+### Six more pairs do not show the loss of 0.009
+
+Each pair trained a new cluster under each build: one site, 200,000 synthetic documents of seed 7, three rounds and the same 2,000 queries. The new builds were those of the hour in which
+[sketches](vector-sketches.md) landed, all with sketches.
+
+| Pair | 1 | 2 | 3 | 4 | 5 | 6 | Mean |
+|---|---|---|---|---|---|---|---|
+| c6df0b5 | 0.7701 | 0.7706 | 0.7678 | 0.7709 | 0.7691 | 0.7713 | 0.7700 |
+| New | 0.7672 | 0.7692 | 0.7707 | 0.7700 | 0.7694 | 0.7668 | 0.7689 |
+
+The difference is -0.0011, with a standard error of 0.0010 over the pairs, so a loss of 0.005 is four standard errors away. A single pair has a deviation of 0.0026, twice what the sampling of queries explains.
+The earlier -0.009, of another build and 300,000 documents, is three such deviations from this mean. It is not reproduced, and the present build has no loss near the limit.
+The default search was within 0.0001 of `exact` in every cluster.
+
+## The final series
+
+The kernel with [sketches and clipped postings](vector-sketches.md), against c6df0b5: corpus seed 29, query seed 31, 10M documents, 1,000 queries, three alternated runs on an Emerald Rapids
+virtual machine with a load of 15 to 60. [The manual](../docs/performance/scan.md) has the new times.
+
+| c6df0b5 / new | Required, goal | Synthetic | Text | Notes |
+|---|---|---|---|---|
+| c6df0b5's mix: mean / p99 / slowest ms | | 6.97 / 25 / 558 | 24.3 / 65 / 83 | 84.5 / 849 / 902 |
+| The new build's slowest | | 14 | 25 | 24 |
+| Ratio of the mix | 5, 10 | 7.8, 8.0, 8.2 | 9.1, 9.5, 9.4 | 30, 31, 30 |
+| The same with AVX2 only, in both builds | | 8.3, 8.3, 8.2 | 7.2, 7.2, 7.1 | 22, 21, 22 |
+| Ratio for short queries | | 4.7, 4.8, 5.0 | 9.7, 10.2, 10.1 | 35, 35, 35 |
+| Ratio for long queries | 2, 4 on text | 2.6, 2.8, 2.9 | 6.5, 6.5, 6.5 | 9.0, 9.3, 9.2 |
+| Peers at equal recall, at 3M | 2, 4 | 17, 17, 17 | 5.9, 6.0, 5.7 | 12, 12, 12 |
+| Peers at recall 0.95 | | 5.0, 5.0, 5.1 | 4.3, 4.2, 4.3 | 7.8, 7.4, 7.2 |
+| Lowest recall of a hybrid kind, of 40 queries (20 for identifiers) | 0.95 | 0.980 | 0.970 | 0.980 |
+| Of a dense kind | 0.95 | 0.988 | 0.975 | **0.925** at k=1 |
+| Bytes per row | +10%, -25% | -1% | +9% | +1% |
+| Build CPU, one run | +10%, -25% | -9% | 0% | -6% |
+| Measured / roofline | | 2.7 | 5.3 | 4.8 |
+
+**The synthetic ratio still depends on the identifier queries.** This seed has the mix's nominal 2% of them, which took 44% of c6df0b5's time. Without any, the ratio would be 4.6; the second series' short queries had 4.1 to 4.3.
+The goal of 10 is met on notes only, and those for memory and builds nowhere. The roofline is the second series', of 0.33, 0.49 and 0.58 ms, and was not calculated again for sketches.
+
+**The dense recall of 0.925 was sampling error:** three of 40 queries. The same segment, built again, missed the same share of those with and without its sketches. On 960 further queries it had 0.985 at k=1 (standard error 0.004)
+and 0.987 at k=10, again with and without them.
