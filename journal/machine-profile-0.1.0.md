@@ -44,8 +44,8 @@ The median includes a batch window of about 40 ms and the nodes' read interval o
 [under load](search-path.md#batching). Much of the cost is per batch and site, so it falls per query as the rate rises. Above
 about 20 busy cores, the load's bursts queue for a core, and that sets the limit.
 
-![Latency against rate, without migration](../docs/images/rates.png)
-![Latency per second through a round and a cutover in the run at 4,000 queries/s](../docs/images/cutover.png)
+![Latency against rate, without migration](images/rates.png)
+![Latency per second through a round and a cutover in the run at 4,000 queries/s](images/cutover.png)
 
 ## Against the baseline
 

@@ -394,7 +394,7 @@ Nearly all of the cost is per query, so a burst of twice the rate needs the whol
 once [the host withholds about one core](stolen-time.md#the-site-profile). Scans and the reading of
 documents each take about a quarter. In a build before 0.1.0, three nodes saturated their GILs near 2,000 queries/s, so plan six for this size and rate.
 
-![Latency through a migration at 3,000 queries/s](../docs/images/site-migration.png)
+![Latency through a migration at 3,000 queries/s](images/site-migration.png)
 
 ### Bulk load
 
