@@ -135,3 +135,11 @@ In the order of the runs. A dash is an infinite latency.
   now [train only on words that three banks hold](names-in-models.md). The baseline scored 0.37-0.45, 0.06-0.09 and 0.74-0.80.
 - Peak anonymous memory was 7.9-8.4 GB for the baseline, 10.4-10.6 for c6df0b5 and 10.3-10.7 for the final commit.
 - A rehearsal with seed 7 gave 43 / 99 ms for the baseline, and 50 / 405 ms without a miss for commit 9d1248aa.
+
+### The `machine` profile
+
+One run of the final commit on another such virtual machine, directly after the bulk load: 2M documents, one round, seed 4177, 1,000 queries/s and `--migration-timeout 90`.
+**49,741 of 92,015 queries were misses:** 39,459 unanswered, 9,368 refused with 429, 804 partial and 110 with 503. The round committed after 72 s, and no cutover followed. No promise was broken.
+
+The servers used 28.2 ms of CPU per offered query (nodes 20.4, gateways 3.9, workers 3.9), and 41 GB of anonymous memory. Recall@10 was 0.9998. The driver was starved too: its lag had a
+median of 292 ms and a p99 of 2.2 s, which accounts for some of the unanswered queries. No lower rate was tried.
