@@ -143,3 +143,15 @@ One run of the final commit on another such virtual machine, directly after the 
 
 The servers used 28.2 ms of CPU per offered query (nodes 20.4, gateways 3.9, workers 3.9), and 41 GB of anonymous memory. Recall@10 was 0.9998. The driver was starved too: its lag had a
 median of 292 ms and a p99 of 2.2 s, which accounts for some of the unanswered queries. No lower rate was tried.
+
+## The loss of nDCG@10 is not only the vocabulary filter
+
+The filter applies from seven sites on, so six sites should show no loss if it were the cause. `machine` with 200,000 documents, 20,000 pairs per site, three rounds and seed 4177, alternated on an idle machine:
+
+| nDCG@10 of short queries | c6df0b5 | de024c0f | Mean change |
+|---|---|---|---|
+| Six sites | 0.755, 0.750, 0.751 | 0.747, 0.737, 0.746 | -0.009 |
+| Seven sites | 0.762, 0.754, 0.751 | 0.743, 0.742, 0.745 | -0.013 |
+
+The guess was at best incomplete: the loss exceeds the allowed 0.005 without the filter too. Recall@10 against exact search was at least 0.9993 in every run, so the scan's pruning is not the cause; the model or its score is.
+Long queries and identifiers lost nothing here. [Omitted terms](omitted-terms.md) and the changes to training remain as candidates.
