@@ -30,3 +30,18 @@ RESTORED_TOPOLOGY = {"sites": 1, "shards": 2, "replicas": 1, "nodes_per_site": 1
 DOCUMENTS_FILE = "documents.json"
 # The data directories just after the restore, which is only in the logs. `data` has them after the reopening.
 CLOSED_DATA_DIRECTORY = "closed-data"
+
+# `resized-4.tar.xz` holds two sites. `OWNER` has grown from three nodes to four. `WATCHES_FILE` lists each
+# site's watches and events as the writing release read them.
+RESIZED_NODE_COUNT = 4
+WATCHES_FILE = "watches.json"
+WATCHED_TERM = "zeppelin"
+FEEDBACK_QUERY = "airship lease"
+# The first two are saved before the watches, the third before the backup, and the last is only in the logs.
+RECORDS = {
+    "old-match": {"chunks": [f"{WATCHED_TERM} lease", "second part", "third part"]},
+    "private-record": {"chunks": ["internal", f"{WATCHED_TERM} note"], "private": True},
+    "new-match": {"chunks": ["first part", f"{WATCHED_TERM} sale"]},
+    "logged-match": {"chunks": ["first part", "second part", f"{WATCHED_TERM} loan"]},
+}
+DELETED_RECORD_ID = "deleted-record"

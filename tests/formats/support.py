@@ -4,6 +4,7 @@ import shutil
 import tarfile
 from pathlib import Path
 
+from msgspec import to_builtins
 from msgspec.structs import replace
 
 from tenbridge.config import Consortium, encode_config, load_config
@@ -30,3 +31,11 @@ def start_stored_cluster(cluster, stored_directory, data_name="data"):
     install_stored_data(cluster, stored_directory, data_name)
     cluster.restart(*cluster.list_names("node"), *cluster.list_names("gateway"))
     cluster.wait_until_healthy()
+
+
+def read_watch_state(cluster, site):
+    analyst = cluster.create_client(site)
+    return {
+        "watches": {watch.watch_id: watch.search for watch in analyst.list_watches()},
+        "events": to_builtins(analyst.list_watch_events().events),
+    }

@@ -22,7 +22,7 @@ from tests.support import LocalCluster
 LIVE_DOCUMENT_COUNT = content.DOCUMENT_COUNT - 1
 
 
-@pytest.fixture(scope="module", params=[1, 2, 3])
+@pytest.fixture(scope="module", params=[1, 2, 3, 4])
 def stored_directory(tmp_path_factory, request):
     return extract_archive(f"cluster-{request.param}.tar.xz", tmp_path_factory.mktemp("stored"))
 

@@ -18,7 +18,7 @@ TERMS = {
 }
 
 
-@pytest.fixture(params=[(1, ".terms1"), (2, ".terms2"), (3, ".terms4")])
+@pytest.fixture(params=[(1, ".terms1"), (2, ".terms2"), (3, ".terms4"), (4, ".terms6")])
 def shard(tmp_path, request):
     archive_number, suffix = request.param
     extract_archive(f"shard-{archive_number}.tar.xz", tmp_path)
