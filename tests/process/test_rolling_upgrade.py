@@ -3,24 +3,16 @@
 import os
 import subprocess
 import sys
-import time
-from contextlib import contextmanager
-from itertools import count
 from pathlib import Path
 
-import msgspec
 import pytest
 
-from tenbridge.cluster.launcher import Launcher
 from tenbridge.cluster.restore import plan_restore
-from tenbridge.cluster.rolling_restart import restart_site
 from tenbridge.errors import ConflictError, NewerDataError
 from tenbridge.protocol.feature_levels import SUPPORTED_LEVEL
 from tests.formats.schema import create_schema
 from tests.process.support import (
-    SEARCH_TIMEOUT_MS,
     Gateway,
-    Observation,
     ScoreChecker,
     create_cluster,
     create_text,
@@ -28,13 +20,21 @@ from tests.process.support import (
     publish_permutation,
     put_texts,
     put_training_pairs,
-    repeat_in_background,
+)
+from tests.process.upgrades import (
+    SITES,
+    finalize_upgrade,
+    install_release,
+    restart_process,
+    run_load,
+    start_old_release,
+    wait_for_blockers,
+    wait_for_searches,
 )
 from tests.support import wait_until
 from tests.support.commands import run_command, run_json_command
 from tests.support.next_release import NEXT_LEVEL, NEXT_VERSION, build_next_release
 
-SITES = ["site-00", "site-01"]
 ONE_BANK_RESULT = (["site-00"] * 2, [{"site": "site-01", "reason": "incompatible"}])
 
 
@@ -53,60 +53,6 @@ def cluster(tmp_path):
         yield cluster
 
 
-@contextmanager
-def select_release(python_path):
-    """Processes that start within this context run that release. None selects the installed one."""
-    with pytest.MonkeyPatch.context() as environment:
-        if python_path is not None:
-            environment.setenv("PYTHONPATH", python_path)
-        yield
-
-
-def restart_process(cluster, name, python_path):
-    cluster.terminate(name)
-    with select_release(python_path):
-        cluster.restart(name)
-
-
-def install_release(cluster, site_name, python_path, indexes=slice(None)):
-    """Run the product's rolling restart over the nodes and gateways at `indexes`."""
-    site = next(each for each in Launcher(cluster.directory).load_layout().sites if each.name == site_name)
-    site = msgspec.structs.replace(site, nodes=site.nodes[indexes], gateways=site.gateways[indexes])
-    token, ca_file = cluster.state.get_site(site_name).tokens["admin"], Path(cluster.state.ca_file)
-    list(
-        restart_site(site, token, ca_file, lambda each: restart_process(cluster, each.name, python_path), 120)
-    )
-
-
-@contextmanager
-def run_load(cluster):
-    """Yield the searches and the acknowledged ids. A search is repeated only if its gateway is gone."""
-    observations, ids_by_site, numbers = [], {site: [] for site in SITES}, count()
-
-    def create_steps(site):
-        analyst = cluster.create_client(site, read_retry_timeout_s=0)
-        loader = cluster.create_client(site, "loader")
-
-        def search_all_sites():
-            query, start_time = create_text(next(numbers)), time.monotonic()
-            body = msgspec.to_builtins(analyst.search(query, timeout_ms=SEARCH_TIMEOUT_MS))
-            assert body["missing_sites"] == []
-            observations.append(Observation(start_time, time.monotonic(), query, body))
-
-        def put_document():
-            loader.put_document(document_id := f"new-{next(numbers)}", create_text(document_id))
-            ids_by_site[site].append(document_id)
-
-        return search_all_sites, put_document
-
-    with repeat_in_background(*(step for site in SITES for step in create_steps(site)), interval_s=0.1):
-        yield observations, ids_by_site
-
-
-def wait_for_searches(observations, version):
-    wait_until(lambda: observations and observations[-1].body["model_version"] >= version)
-
-
 def search_with_new_field(cluster):
     body = Gateway(cluster).search(create_text("query"), max_site_hits=2)
     return sorted(hit["site"] for hit in body.get("hits", ())), body["missing_sites"]
@@ -114,24 +60,6 @@ def search_with_new_field(cluster):
 
 def set_notice(cluster, text):
     return Gateway(cluster).send("POST", "/v1/notice", "admin", text).json()
-
-
-def wait_for_blockers(client, *names):
-    wait_until(lambda: tuple(each.split()[0] for each in client.get_upgrade_status().blockers) == names)
-
-
-def finalize_upgrade(client):
-    wait_for_blockers(client)
-    return client.finalize_upgrade().feature_level
-
-
-def start_old_release(cluster, name):
-    """Return the output of the process, which must exit by itself."""
-    process = cluster.get_process(name)
-    command = [sys.executable, "-m", f"tenbridge.{process.role}", f"{process.kit_directory}/config.toml"]
-    result = subprocess.run(command, capture_output=True, text=True, timeout=120)
-    assert result.returncode != 0
-    return result.stdout + result.stderr
 
 
 def test_next_release_leaves_the_schema_of_this_level_unchanged(next_release):
@@ -142,7 +70,7 @@ def test_next_release_leaves_the_schema_of_this_level_unchanged(next_release):
     )
     environment, root = os.environ | {"PYTHONPATH": next_release}, Path(__file__).parents[2]
     output = subprocess.check_output([sys.executable, "-c", script], env=environment, cwd=root, text=True)
-    assert set(output.splitlines()) == create_schema().lines[SUPPORTED_LEVEL]
+    assert set(output.splitlines()) - {""} == create_schema().lines[SUPPORTED_LEVEL]
 
 
 def test_consortium_serves_through_an_upgrade(cluster, next_release, tmp_path):

@@ -15,7 +15,7 @@ T = TypeVar("T")
 
 FIRST_LEVEL = 1
 # The highest level that this release implements. It also works at the level below.
-SUPPORTED_LEVEL = 1
+SUPPORTED_LEVEL = 2
 
 _CONTAINER_TYPES = (list, tuple, set, frozenset, dict)
 
