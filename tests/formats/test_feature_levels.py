@@ -1,5 +1,6 @@
 """Messages and data of a later feature level are refused whole, and levels never decrease."""
 
+import asyncio
 from typing import Annotated
 
 import msgspec
@@ -27,6 +28,7 @@ from tenbridge.rollout.signing import decode_signed
 from tenbridge.rollout.state import RolloutState, SiteReport
 from tenbridge.rollout.upgrades import summarize_upgrade
 from tenbridge.storage.commands import RaiseFeatureLevelCommand, encode_command
+from tenbridge.storage.feature_level import FeatureLevelFile
 from tenbridge.storage.shard_state import ShardState
 from tests.formats.schema import get_message_types, list_roots
 
@@ -114,6 +116,21 @@ def test_replica_neither_applies_nor_installs_a_newer_level(newer_shard, tmp_pat
     with pytest.raises(NewerDataError):
         summarize_log_tail(Position(0, 0), [Entry(1, payload), Entry(1, b"\x91\x7f")])
     assert (state.applied_index, state.store.feature_level) == (0, 1)
+
+
+@pytest.mark.parametrize("damaged_content", [b"", b"\0" * 5, b"text"])
+def test_damaged_level_file_keeps_the_finalised_level_and_is_repaired(tmp_path, damaged_content):
+    path = tmp_path / "feature-level"
+    asyncio.run(FeatureLevelFile(tmp_path).learn_level(1))
+    assert not path.exists()
+    asyncio.run(FeatureLevelFile(tmp_path).learn_level(2))
+    intact_content = path.read_bytes()
+    path.write_bytes(damaged_content)
+    file = FeatureLevelFile(tmp_path)
+    asyncio.run(file.learn_level(1))
+    assert file.level == 2
+    asyncio.run(file.learn_level(2))
+    assert path.read_bytes() == intact_content
 
 
 def test_coordinator_adopts_the_level_of_a_record_that_its_registry_has_lost():

@@ -19,7 +19,11 @@ class FeatureLevelFile:
         self.on_unsupported_level: Callable[[], None] = lambda: None
         self._file = StateFile(data_directory / "feature-level", int)
         self._subject = f"data_directory={data_directory}"
-        self._learned_level = self.level
+        self._learned_level = FIRST_LEVEL
+        # Only a finalisation creates the file, so even a damaged one rules out the first level.
+        self._min_level = (
+            max(FIRST_LEVEL + 1, SUPPORTED_LEVEL - 1) if self._file.path.exists() else FIRST_LEVEL
+        )
         # An upgrade can replace the installed package while this process runs.
         self._software_version = version("tenbridge")
         require_supported_level(self.level, self._subject)
@@ -27,7 +31,7 @@ class FeatureLevelFile:
     @property
     def level(self) -> int:
         """It is on disk, so other files of the directory may have formats of this level."""
-        return self._file.value or FIRST_LEVEL
+        return self._file.value or self._min_level
 
     def create_report(self) -> SoftwareReport:
         return SoftwareReport(self._software_version, SUPPORTED_LEVEL, self.level)
@@ -38,7 +42,7 @@ class FeatureLevelFile:
         if self._learned_level > SUPPORTED_LEVEL:
             self.on_unsupported_level()
             require_supported_level(self._learned_level, self._subject)
-        if self._learned_level > self.level:
+        if self._learned_level > (self._file.value or FIRST_LEVEL):
             await self._file.save_value(self._learned_level)
 
     def check_learned_level(self) -> None:
