@@ -34,12 +34,11 @@ def test_interrupted_migration_of_a_legacy_row_leaves_no_old_chunk():
         assert site.list_contents() == [("new", True)]
 
 
-@pytest.mark.xfail(reason="a file is identified by its path", raises=KnownIssueError, strict=True)
-def test_renamed_private_file_without_a_case_is_not_shared(tmp_path):
-    site, path = MemorySite(), write_file(tmp_path / "old.txt", "secret")
-    site.load_paths(tmp_path, default_flag=True)
-    path.rename(tmp_path / "new.txt")
-    site.load_paths(tmp_path)
+@pytest.mark.xfail(reason="nothing relates the two rows", raises=KnownIssueError, strict=True)
+def test_private_row_with_a_new_id_and_a_new_text_is_not_shared():
+    site = MemorySite()
+    site.load_rows({"id": "old", "text": "The informant is a teller.", "private": True})
+    site.load_rows({"id": "new", "text": "A teller is the informant."})
     with detect_known_issue():
         assert not site.shared_texts
 

@@ -10,7 +10,7 @@ import msgspec
 from msgspec.structs import replace
 
 from tenbridge.errors import ConflictError, UnavailableError
-from tenbridge.loading.loader import Loader, detects_truncation
+from tenbridge.loading.loader import Loader
 from tenbridge.loading.options import LoadOptions
 from tenbridge.loading.readers import InputReader
 from tenbridge.loading.rows import Row
@@ -18,6 +18,7 @@ from tenbridge.protocol.api import BulkResponse, DeletionResponse, DocumentLine,
 from tenbridge.protocol.chunk_ids import get_parent_id, get_record_id
 from tenbridge.protocol.document_limits import create_record
 from tenbridge.protocol.documents import CaseDocument
+from tenbridge.protocol.listing import ListedDocument
 from tenbridge.protocol.load_lookups import FileDocument
 from tenbridge.protocol.padding import remove_id_padding
 
@@ -106,6 +107,13 @@ class MemorySite:
             if (path := each.metadata.get("source_path")) in paths and not each.is_chunk
         ]
 
+    def iterate_documents(self, private_only=False):
+        return [
+            ListedDocument(each.id, each.revision, each.private)
+            for each in self.documents.values()
+            if not each.is_chunk and (each.private or not private_only)
+        ]
+
     def count_private_documents(self):
         return sum(each.private for each in self.documents.values())
 
@@ -125,15 +133,15 @@ class MemorySite:
         for index, chunk in enumerate(chunks):
             self._store_revision(_get_legacy_id(row_id, index), chunk, metadata, private, None)
 
-    def load_rows(self, *rows, **options):
+    def load_rows(self, *rows, listed_ids=(), **options):
         """Return the rejections."""
         rows = (Row("a.csv", line, dict(values)) for line, values in enumerate(rows, 1))
-        return self._load_input(rows, LoadOptions(**{"chunk_size": 100, **options}), is_complete=False)
+        return self._load_input(rows, LoadOptions(**{"chunk_size": 100, **options}), listed_ids)
 
-    def load_paths(self, *paths, **settings):
+    def load_paths(self, *paths, listed_ids=(), **settings):
         options = LoadOptions(**settings)
         rows = InputReader(paths, options).read_rows()
-        return self._load_input(rows, options, is_complete=detects_truncation(paths, options))
+        return self._load_input(rows, options, listed_ids)
 
     def interrupt_load(self, write_count, *rows, **options):
         self.remaining_write_count = write_count
@@ -158,9 +166,9 @@ class MemorySite:
     def list_contents(self):
         return sorted((document.text, document.private) for document in self.documents.values())
 
-    def _load_input(self, rows, options, is_complete):
+    def _load_input(self, rows, options, listed_ids):
         self.rejections = rejections = []
-        self.summary = Loader(self, options, rejections.append).load_rows(rows, is_complete=is_complete)
+        self.summary = Loader(self, options, rejections.append).load_rows(rows, listed_ids)
         return rejections
 
     def _store_revision(self, document_id, *fields, chunk_count=None):

@@ -19,7 +19,9 @@ def test_row_whose_case_is_its_id_is_deleted_only_if_the_input_gave_that_case():
     site = MemorySite()
     site.store_document("55", "note", {"case_id": "55"})
     site.load_rows(create_row("56", "56", text=create_text("a", 2)), create_row("56#2", "56"))
-    (rejection,) = site.load_rows(create_row("a", "55"), create_row("b", "56"), replace_cases=True)
+    (rejection,) = site.load_rows(
+        create_row("a", "55"), create_row("b", "56"), replace_cases=True, expected_row_count=2
+    )
     assert (rejection.id, sorted(site.documents)) == ("55", ["55", "a", "b"])
 
 
@@ -60,7 +62,9 @@ def test_dry_run_does_not_count_moved_rows():
     site = MemorySite()
     rows = [create_row(f"{case_id}{index}", case_id) for case_id in "AB" for index in range(2_600)]
     site.load_rows(*rows)
-    site.load_rows(create_row("A0", "B"), *rows[2:], replace_cases=True, dry_run=True)
+    site.load_rows(
+        create_row("A0", "B"), *rows[2:], replace_cases=True, expected_row_count=5_199, dry_run=True
+    )
     assert site.summary.deleted_count == 1
 
 
@@ -78,7 +82,7 @@ def test_absent_rows_are_deleted_with_all_chunks():
     site.store_legacy_row("legacy", create_chunks("legacy", 2), {"case_id": "K"})
     site.store_legacy_row("kept", create_chunks("kept", 2), {"case_id": "K"})
     site.load_rows(create_row("record", "K", text=create_text("record", 3)))
-    assert site.load_rows(row, replace_cases=True) == []
+    assert site.load_rows(row, replace_cases=True, expected_row_count=1) == []
     assert sorted(site.documents) == ["kept", "kept#2"] and site.summary.deleted_count == 5
 
 
@@ -93,14 +97,16 @@ def test_row_without_a_case_keeps_the_documents_of_the_case_with_its_id():
 def test_withdrawn_row_that_is_named_like_a_chunk_is_deleted():
     site, rows = MemorySite(), [create_row("INV", None), create_row("INV#1", "INV")]
     site.load_rows(*rows, create_row("INV#2", "INV"))
-    assert site.load_rows(*rows, replace_cases=True) == [] and site.documents.keys() == {"INV", "INV#1"}
+    assert site.load_rows(*rows, replace_cases=True, expected_row_count=2) == []
+    assert site.documents.keys() == {"INV", "INV#1"}
 
 
 @pytest.mark.parametrize("dry_run", [False, True])
 @pytest.mark.parametrize("end", ["", "\n"])
-def test_file_that_may_be_truncated_deletes_no_private_document(tmp_path, end, dry_run):
+@pytest.mark.parametrize("private", [False, True])
+def test_file_that_may_be_truncated_deletes_no_document(tmp_path, private, end, dry_run):
     site, path = MemorySite(), write_file(tmp_path / "a.csv", f"{HEADER}a,K,first{end}")
-    site.store_document("b", "second", {"case_id": "K"}, private=True)
+    site.store_document("b", "second", {"case_id": "K"}, private=private)
     for options in ({}, {"expected_row_count": 2}):
         with pytest.raises(InvalidRequestError, match="--expect-rows"):
             site.load_paths(path, replace_cases=True, dry_run=dry_run, **options)
@@ -109,23 +115,34 @@ def test_file_that_may_be_truncated_deletes_no_private_document(tmp_path, end, d
     assert list(site.documents) == ["a"]
 
 
-def test_document_that_becomes_private_during_the_load_is_not_deleted():
+@pytest.mark.parametrize("private", [False, True])
+def test_document_that_is_saved_during_the_load_is_not_deleted(private):
     site = MemorySite()
-    site.load_rows(create_row("b", "K"))
-    site.run_before_write(lambda: site.store_document("b", "note", {"case_id": "K"}, private=True))
+    site.run_before_write(lambda: site.store_document("b", "note", {"case_id": "K"}, private=private))
     with pytest.raises(ConflictError, match="--expect-rows"):
         site.load_rows(create_row("a", "K"), replace_cases=True)
     assert sorted(site.documents) == ["a", "b"]
 
 
-def test_only_named_gzip_files_need_no_row_count(tmp_path):
+@pytest.mark.parametrize("private", [False, True])
+def test_compressed_file_needs_a_row_count_too(tmp_path, private):
+    """An export that fails in a pipe leaves a valid gzip file."""
     site, content = MemorySite(), f"{HEADER}a,K,first\n"
-    site.store_document("b", "second", {"case_id": "K"}, private=True)
+    site.store_document("b", "second", {"case_id": "K"}, private=private)
     path = write_file(tmp_path / "input/a.csv.gz", gzip.compress(content.encode()))
-    for paths in ([path.parent], [path, write_file(tmp_path / "b.csv", content)]):
-        with pytest.raises(InvalidRequestError, match="private id='b'"):
+    for paths in ([path], [path.parent], [path, write_file(tmp_path / "b.csv", content)]):
+        with pytest.raises(InvalidRequestError, match="would delete id='b'"):
             site.load_paths(*paths, replace_cases=True)
-    assert site.load_paths(path, replace_cases=True) == [] and list(site.documents) == ["a"]
+    assert site.load_paths(path, replace_cases=True, expected_row_count=1) == []
+    assert list(site.documents) == ["a"]
+
+
+def test_truncated_case_id_deletes_no_other_case(tmp_path):
+    site, path = MemorySite(), write_file(tmp_path / "a.csv", "id,text,case_id\na,first,K12\nb,second,K1")
+    site.load_rows(create_row("c", "K1"))
+    with pytest.raises(InvalidRequestError, match="end it with a line break"):
+        site.load_paths(path, replace_cases=True, expected_row_count=2)
+    assert list(site.documents) == ["c"]
 
 
 def test_private_row_that_moves_to_another_case_needs_no_row_count():

@@ -102,3 +102,74 @@ def test_case_files_load_with_opaque_ids(cluster, client, tmp_path):
     assert {hit.metadata.get("source_path", hit.id) for hit in hits} == {*list(files)[:3], "row-1"}
     assert not any("Rossi" in hit.id for hit in hits)
     assert sorted(each.private for each in client.iterate_documents()) == [False] * 4 + [True]
+
+
+def test_private_records_can_be_listed_alone(client):
+    ids = put_notes(client, 1_198)
+    private_ids = [each.id for each in client.iterate_documents(private_only=True)]
+    assert sorted(private_ids) == sorted(each for each in ids if each.endswith("7"))
+
+
+SPECIAL_IDS = [
+    "4471\r",
+    "2024\x96118",
+    "A-7\nA-8",
+    "A-7\\u000aA-8",
+    "A-7\\u005cu000aA-8",
+    "\ufeff9001",
+    "\u202a4471\u202c",
+    "C:\\u2024\\notes",
+    "\x1b[2J\0",
+    "tab\t\u2028\x85",
+    " ",
+]
+
+
+def test_each_listed_id_can_be_deleted(cluster, client):
+    client.put_documents({"id": each, "text": "cash"} for each in SPECIAL_IDS)
+    options = ("--directory", cluster.directory)
+    listing = run_command("list", *options).stdout
+    assert listing.count("\n") == len(SPECIAL_IDS) and "\x1b" not in listing
+    run_command("delete", "--ids-file", "-", *options, stdin=listing)
+    assert not list(client.iterate_documents())
+
+
+@pytest.mark.parametrize(("stored_id", "line"), [("A\nB", None), ("A\\u000aB", "A\\u000aB\n")])
+def test_deletion_of_another_escaping_fails(cluster, client, stored_id, line):
+    client.put_document(stored_id, "cash")
+    arguments = ["--ids-file", "-"] if line else ["A\\u000aB"]
+    result = run_command(
+        "delete", *arguments, "--directory", cluster.directory, stdin=line or "", expected_exit_code=1
+    )
+    assert f"id={stored_id!r} is stored" in result.stderr
+
+
+def test_reconciliation_deletes_only_the_rows_that_the_export_lacks(cluster, client, tmp_path):
+    options = ("--directory", cluster.directory)
+    kept_ids = ["kept", "\u202a12\u202c", "two\nlines"]
+    client.put_documents({"id": each, "text": "cash", "private": True} for each in [*kept_ids, *SPECIAL_IDS])
+    run_command("load", write_file(tmp_path / "memo.txt", "A memo"), *options)
+    listing = write_file(tmp_path / "indexed.txt", run_command("list", *options).stdout)
+    client.put_document("newer", "Saved after the listing")
+    export = write_file(
+        tmp_path / "a.csv", "id,text\r\n" + "".join(f'"{each}",cash\r\n' for each in kept_ids)
+    )
+    arguments = ("load", export, "--resume", "--reconcile", listing, *options)
+    assert "--expect-rows" in run_command(*arguments, expected_exit_code=2).stderr
+    assert "Nothing was saved" in run_command(*arguments, "--expect-rows", 4, expected_exit_code=1).stderr
+    for extra_options, record_count in ((["--dry-run"], len(SPECIAL_IDS) + 5), ([], 5)):
+        summary = run_json_command(*arguments, "--expect-rows", 3, *extra_options)
+        assert (summary["orphan_count"], summary["kept_file_count"]) == (len(SPECIAL_IDS), 1)
+        assert len(list(client.iterate_documents())) == record_count
+    assert sorted(each.id for each in client.iterate_documents(private_only=True)) == sorted(kept_ids)
+
+
+def test_rejected_private_row_hides_its_stored_record(client, load_csv):
+    client.put_document("note", chunks=["first", "second"], metadata={"amount": 12.5})
+    summary = load_csv("id,text,amount,private\nnote,new,x,yes\n", "--number", "amount", expected_exit_code=1)
+    assert (summary["rejected_count"], summary["hidden_count"]) == (1, 1)
+    documents = client.read_documents(["note", "note#chunk=2"])
+    assert sorted((each.text, each.metadata, each.private) for each in documents) == [
+        ("first", {"amount": 12.5}, True),
+        ("second", {"amount": 12.5}, True),
+    ]

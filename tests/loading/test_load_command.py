@@ -23,7 +23,9 @@ CHUNK_OPTIONS = ("--chunk-size", 100)
 def test_shorter_case_loses_its_old_rows_wherever_they_are(client, load_csv):
     options = ("--batch-size", 1, "--default-flag", "false")
     load_csv("case_id,text\nA,a1\nB,b1\nA,a2\nC,c1\nA,a3\nB,b2\n", *options)
-    summary = load_csv("case_id,text\nA,new1\nB,b1\nA,new2\n", *options, "--replace-cases")
+    summary = load_csv(
+        "case_id,text\nA,new1\nB,b1\nA,new2\n", *options, "--replace-cases", "--expect-rows", 3
+    )
     assert (summary["replaced_case_count"], summary["deleted_count"]) == (2, 2)
     assert read_texts(client, "A/1", "A/2", "A/3", "B/1", "B/2", "C/1") == [
         "new1",
@@ -91,7 +93,7 @@ def test_resumed_load_sends_only_what_is_missing_or_changed(client, change):
     client.put_document("g-old", "old", {"case_id": "G"})
     ids = [f"g{index}" for index in range(10)]
     rows = [Row("a.csv", 1, {"id": each, "case_id": "G", "text": "first", "private": True}) for each in ids]
-    options = LoadOptions(batch_size=2, concurrency=1, replace_cases=True)
+    options = LoadOptions(batch_size=2, concurrency=1, replace_cases=True, expected_row_count=10)
     with pytest.raises(UnavailableError):
         Loader(InterruptedClient(client, "g7"), options, lambda _: None).load_rows(rows)
     assert read_texts(client, "g-old") == ["old"]
@@ -118,14 +120,15 @@ def test_delta_load_keeps_the_case_unless_it_is_replaced(client, load_csv):
     load_csv(f'id,case_id,text\nk1,K,"{LONG_TEXT}"\nk2,K,second\nk3,K,"{LONG_TEXT}"\n', *CHUNK_OPTIONS)
     delta = f'id,case_id,text\nk3,K,"{LONG_TEXT}"\n'
     assert load_csv(delta, *CHUNK_OPTIONS)["deleted_count"] == 0
-    assert load_csv(f"{delta}k4,K,new\n", "--replace-cases", "--dry-run")["deleted_count"] == 4
+    options = ("--replace-cases", "--expect-rows")
+    assert load_csv(f"{delta}k4,K,new\n", *options, 2, "--dry-run")["deleted_count"] == 4
     assert read_texts(client, "k1#chunk=3", "k2", "k3#chunk=3", "k4") == [
         PARAGRAPHS[2],
         "second",
         PARAGRAPHS[2],
         None,
     ]
-    assert load_csv(delta, *CHUNK_OPTIONS, "--replace-cases")["deleted_count"] == 4
+    assert load_csv(delta, *CHUNK_OPTIONS, *options, 1)["deleted_count"] == 4
     assert read_texts(client, "k1#chunk=3", "k2", "k3#chunk=3") == [None, None, PARAGRAPHS[2]]
 
 

@@ -1,6 +1,7 @@
 """Commands that read and delete documents."""
 
 import re
+import sys
 from collections.abc import Iterable
 from contextlib import suppress
 from itertools import islice
@@ -11,7 +12,7 @@ import msgspec
 import typer
 
 from tenbridge.cli.connection import Connection, JsonFlag, add_connection_options
-from tenbridge.cli.input import read_lines
+from tenbridge.cli.input import format_id_line, read_id_lines, unescape_id
 from tenbridge.cli.output import configure_stdout, print_diagnostic, print_json, print_table, print_text
 from tenbridge.errors import InvalidRequestError, NotFoundError, TenbridgeError, UnavailableError
 from tenbridge.limits import MAX_LOOKUP_IDS
@@ -88,12 +89,12 @@ def list_documents(
     with connection.open_gateway("loader") as client:
         documents = client.iterate_documents()
         while batch := list(islice(documents, MAX_LIST_LIMIT)):
-            lines = (
-                _encode_lines(batch).decode()
-                if as_json
-                else "\n".join([each.id.replace("\n", "\\u000a") for each in batch])
-            )
-            print_text(lines.removesuffix("\n"))
+            if as_json:
+                print_text(_encode_lines(batch).decode().removesuffix("\n"))
+            else:
+                is_terminal = sys.stdout.isatty()
+                lines = [format_id_line(each.id, is_terminal=is_terminal) for each in batch]
+                print("\n".join(lines), flush=True)
 
 
 @app.command("delete")
@@ -112,7 +113,7 @@ def delete_documents(
     """Delete records of your own site, with all their chunks. No later search returns them."""
     if not document_ids and not case_ids and not ids_file:
         raise InvalidRequestError("no document is selected: pass ids, --ids-file or --case")
-    all_ids = [*(document_ids or ()), *(line for path in ids_file or () for line in read_lines(path))]
+    all_ids = [*(document_ids or ()), *(line for path in ids_file or () for line in read_id_lines(path))]
     for each in filter(_is_valid_id, all_ids):
         check_record_id(each)
     spellings, lookup_error = _look_up_ids(connection, all_ids, set())
@@ -260,7 +261,10 @@ def _describe_spelling(name: str, given: str, other: str, is_error: bool) -> _St
 
 def _list_id_spellings(document_id: str) -> set[str]:
     cell = remove_id_padding(_read_cell(document_id))
-    return {remove_id_padding(document_id), cell, respell_number(cell) or cell}
+    # An id may contain the text of an escape, and an argument may be a line that `list` has printed.
+    escaped_id = format_id_line(document_id, is_terminal=True)
+    spellings = (document_id, escaped_id, unescape_id(document_id))
+    return {*map(remove_id_padding, spellings), cell, respell_number(cell) or cell}
 
 
 def _list_case_spellings(case_id: str) -> set[str]:

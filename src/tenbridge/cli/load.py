@@ -12,7 +12,7 @@ import typer
 from typer import Option
 
 from tenbridge.cli.connection import Connection, JsonFlag, add_connection_options
-from tenbridge.cli.input import check_encoding
+from tenbridge.cli.input import check_encoding, read_id_lines
 from tenbridge.cli.output import create_console, print_diagnostic, print_json, print_text
 from tenbridge.loading.options import (
     MAX_CHUNK_SIZE,
@@ -85,8 +85,21 @@ def load_files(
         ),
     ] = None,
     replace_cases: Annotated[
-        bool, Option("--replace-cases", help="Delete the documents of the loaded cases that the input lacks.")
+        bool,
+        Option(
+            "--replace-cases",
+            help="Delete the documents of the loaded cases that the input lacks, which needs --expect-rows.",
+        ),
     ] = False,
+    reconcile: Annotated[
+        Path | None,
+        Option(
+            exists=True,
+            dir_okay=False,
+            metavar="LISTING",
+            help="Delete the rows in this output of `list` that the input lacks, which needs --expect-rows.",
+        ),
+    ] = None,
     append: Annotated[bool, Option("--append", help="Keep those documents, which is the default.")] = False,
     expect_rows: Annotated[
         int | None, Option(min=0, metavar="N", help="Refuse an input that does not have N rows.")
@@ -137,13 +150,22 @@ def load_files(
     and the others are saved. The exit code is then 1. A row replaces the stored row with its id, with all of
     its chunks.
     """
-    from tenbridge.loading.loader import Loader, detects_truncation
+    from tenbridge.loading.loader import Loader
     from tenbridge.loading.pending_writes import PendingWrites
     from tenbridge.loading.readers import InputReader
 
     _check_arguments(paths, encoding, rejects)
     if append and replace_cases:
         raise typer.BadParameter("it contradicts --replace-cases", param_hint="--append")
+    if reconcile and (append or training_pairs):
+        raise typer.BadParameter("it contradicts --append and --training-pairs", param_hint="--reconcile")
+    if reconcile and expect_rows is None:
+        raise typer.BadParameter(
+            "a truncated export also lacks rows; pass --expect-rows with the row count that the exporting "
+            "system reports",
+            param_hint="--reconcile",
+        )
+    listed_ids = read_id_lines(reconcile) if reconcile else []
     options = LoadOptions(
         input_format=input_format,
         encoding=encoding,
@@ -167,6 +189,7 @@ def load_files(
         decimal_separator=decimal_separator,
         chunk_size=chunk_size,
         replace_cases=replace_cases,
+        reconcile=reconcile is not None,
         legacy_chunks=legacy_chunks,
         dry_run=dry_run,
         resume=resume,
@@ -185,7 +208,7 @@ def load_files(
         on_progress = stack.enter_context(_show_progress(reader))
         loader = Loader(client, options, record_rejection, on_progress)
         try:
-            summary = loader.load_rows(reader.read_rows(), is_complete=detects_truncation(paths, options))
+            summary = loader.load_rows(reader.read_rows(), listed_ids)
         except BaseException:
             if not dry_run and (saved_count := loader.summary.acknowledged):
                 print_diagnostic(
@@ -276,7 +299,13 @@ def _print_summary(
     print_text(f"{saved} {noun}: {summary.acknowledged:,}. Rejected rows: {summary.rejected_count:,}.")
     if options.replace_cases:
         print_text(f"{deleted} documents: {summary.deleted_count:,}. Cases: {summary.replaced_case_count:,}.")
+    if options.reconcile:
+        print_text(f"{deleted} listed records that the input lacks: {summary.orphan_count:,}.")
+        if summary.rejected_count and not summary.orphan_count:
+            print_text("No listed record is deleted until the rejected rows are fixed.")
     for count, description in (
+        (summary.kept_file_count, "Listed text files that the input lacks, and that stay"),
+        (summary.hidden_count, "Rejected private rows whose stored copy becomes private"),
         (summary.resumed_count, "Of these, stored unchanged and not sent"),
         (summary.duplicate_count, "Rows that replaced an earlier row of the input with the same id"),
         (summary.incomplete_case_count, "Cases that are not replaced until the rejected rows are fixed"),

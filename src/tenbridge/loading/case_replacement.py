@@ -8,6 +8,7 @@ from tenbridge.errors import ConflictError
 from tenbridge.loading.documents import EXPLICIT_CASE_SOURCE, SEPARATE_ROW_SOURCE
 from tenbridge.loading.inventory import Inventory
 from tenbridge.loading.rows import Rejection
+from tenbridge.protocol.api import StoredDocument
 from tenbridge.protocol.chunk_ids import get_parent_id, get_record_id
 from tenbridge.protocol.documents import CaseDocument
 
@@ -48,11 +49,11 @@ def plan_replacements(
             if get_record_id(each.id) not in plan.kept_ids
         ]
         input_ids = inventory.select_input_ids(
-            {each for document in documents for each in _list_row_ids(document)}
+            {each for document in documents for each in list_row_ids(document)}
         )
         uncertain_case_ids, other_case_ids = set(), set()
         for document in documents:
-            if input_ids.isdisjoint(_list_row_ids(document)):
+            if input_ids.isdisjoint(list_row_ids(document)):
                 plan.absent_documents.append(document)
                 if document.case_id not in spellings:
                     if document.source is None or not _may_be_own_case(document):
@@ -71,7 +72,14 @@ def plan_replacements(
         yield plan
 
 
-def _list_row_ids(document: CaseDocument) -> list[str]:
+def describe_unproven_deletion(plan: CaseReplacement) -> str:
+    return (
+        f"--replace-cases would delete id={plan.deleted_documents[0].id!r}, and a truncated export also "
+        "lacks rows; pass --expect-rows with the row count that the exporting system reports"
+    )
+
+
+def list_row_ids(document: CaseDocument | StoredDocument) -> list[str]:
     """Return the ids of the rows that the document may belong to."""
     parent_id = None if document.is_chunk is False else get_parent_id(document.id)
     return [document.id, parent_id] if parent_id else [get_record_id(document.id)]
@@ -81,7 +89,7 @@ def _may_be_own_case(document: CaseDocument) -> bool:
     """Earlier releases gave a text file or a split row without a case its id as a case."""
     source = document.source or ""
     is_explicit = source.startswith(EXPLICIT_CASE_SOURCE) or source == SEPARATE_ROW_SOURCE
-    return document.case_id in _list_row_ids(document) and not is_explicit
+    return document.case_id in list_row_ids(document) and not is_explicit
 
 
 def _reject_deletion(case_id: str) -> Rejection:

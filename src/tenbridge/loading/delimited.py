@@ -148,6 +148,15 @@ def _check_last_row(line_number: int, cells: list[str], line: str, header: Heade
             f"the file ends where the value of column={header.columns[len(cells) - 1]!r} starts, so it may "
             "be truncated; end it with a line break if it is complete",
         )
+    if len(cells) <= len(header.columns) and (column := header.columns[len(cells) - 1]) in (
+        header.deletion_columns
+    ):
+        raise MalformedInputError(
+            header.file_name,
+            line_number,
+            f"the file ends with a value of column={column!r}, which may be truncated and decides what is "
+            "deleted; end it with a line break if it is complete",
+        )
 
 
 def _skip_footer(lines: Iterator[str], footer_line_count: int, header: Header) -> Iterator[str]:

@@ -35,6 +35,8 @@ class Header:
         self.id_index = indexes.get(options.id_name)
         id_name = options.id_name if options.id_name in indexes else options.case_name
         self.known_columns = {options.id_name, options.case_name, options.private_name, *options.text_names}
+        # A truncated value in one of these would select other documents for deletion.
+        self.deletion_columns = {id_name, options.case_name} if options.may_delete else set()
         self.key_columns = {id_name, *options.text_names}
         last_required_index = max(self.text_index, self.private_index or 0, indexes.get(id_name, 0))
         self.required_width = last_required_index + 1 if options.allow_ragged_rows else self.min_width

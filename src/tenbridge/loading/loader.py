@@ -2,20 +2,19 @@
 
 import errno
 import sqlite3
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import closing, contextmanager
 from dataclasses import dataclass, field
-from functools import partial
-from pathlib import Path
 
 from tenbridge.client import Client
 from tenbridge.errors import ConfigurationError, ConflictError, InvalidRequestError
-from tenbridge.loading.case_replacement import CaseReplacement, plan_replacements
+from tenbridge.loading.case_replacement import CaseReplacement, describe_unproven_deletion, plan_replacements
 from tenbridge.loading.concurrency import map_concurrently
-from tenbridge.loading.directories import find_format
 from tenbridge.loading.documents import InputRow, Stage, encode_json, encode_record
 from tenbridge.loading.inventory import Inventory
-from tenbridge.loading.options import InputFormat, LoadOptions
+from tenbridge.loading.options import LoadOptions
+from tenbridge.loading.reconciliation import find_orphans
+from tenbridge.loading.rejected_rows import hide_stored_copies
 from tenbridge.loading.rows import Rejection, Row
 from tenbridge.loading.stored_rows import StoredRows, has_content
 from tenbridge.loading.validation import InputValidator
@@ -26,7 +25,9 @@ from tenbridge.protocol.api import TrainingPairLine
 class LoadSummary:
     """`acknowledged` counts each chunk, and includes `resumed_count`, the chunks that were stored already.
 
-    `deleted_count` counts the documents of replaced cases that the input lacks.
+    `deleted_count` counts the documents of replaced cases that the input lacks, and `orphan_count` such
+    records of a reconciled listing. `kept_file_count` counts the text files among the latter, which stay.
+    `hidden_count` counts the stored copies of rejected private rows that became private.
     """
 
     acknowledged: int = 0
@@ -36,6 +37,9 @@ class LoadSummary:
     replaced_case_count: int = 0
     deleted_count: int = 0
     incomplete_case_count: int = 0
+    orphan_count: int = 0
+    kept_file_count: int = 0
+    hidden_count: int = 0
 
 
 @dataclass
@@ -67,8 +71,8 @@ class Loader:
         self._on_progress = on_progress
         self._inventory = Inventory(options.batch_size)
 
-    def load_rows(self, rows: Iterable[Row], *, is_complete: bool = False) -> LoadSummary:
-        """`is_complete` says that a truncation of the input would have been detected.
+    def load_rows(self, rows: Iterable[Row], listed_ids: Iterable[str] = ()) -> LoadSummary:
+        """With `options.reconcile`, those of `listed_ids` that the input lacks are deleted.
 
         Cases are replaced after all input is saved, so an interruption never leaves a case empty.
         """
@@ -78,8 +82,7 @@ class Loader:
             try:
                 validator.read_input(self._report_reading(rows))
                 validator.check_rows()
-                is_complete = is_complete or options.expected_row_count is not None
-                validator.check_input(self._on_rejection, is_complete=is_complete)
+                validator.check_input(self._on_rejection)
             except InvalidRequestError as error:
                 error.detail = f"{error.detail.removesuffix('.')}. Nothing was saved."
                 error.args = (error.detail,)
@@ -87,9 +90,12 @@ class Loader:
             self.summary.duplicate_count = validator.duplicate_count
             for batch in inventory.list_batches("error IS NOT NULL"):
                 self._report_rows(batch)
+            self.summary.hidden_count = hide_stored_copies(self._client, inventory, dry_run=options.dry_run)
             self._save_rows(validator)
+            if options.reconcile and not self.summary.rejected_count:
+                self._delete_orphans(listed_ids)
             if options.replace_cases and not options.training_pairs:
-                self._replace_cases(is_complete)
+                self._replace_cases()
         return self.summary
 
     def _report_reading(self, rows: Iterable[Row]) -> Iterator[Row]:
@@ -169,7 +175,16 @@ class Loader:
             self.summary.rejected_count += 1
             self._on_rejection(rejection)
 
-    def _replace_cases(self, is_complete: bool) -> None:
+    def _delete_orphans(self, listed_ids: Iterable[str]) -> None:
+        assert self._options.expected_row_count is not None, "only a complete input proves an orphan"
+        for batch in find_orphans(self._client, self._inventory, listed_ids):
+            if not self._options.dry_run:
+                self._client.delete_documents(batch.orphan_ids)
+            self.summary.orphan_count += len(batch.orphan_ids)
+            self.summary.kept_file_count += batch.file_count
+            self._report_rejections(batch.rejections)
+
+    def _replace_cases(self) -> None:
         """After a rejection, any document that the input seems to lack may be the only copy of that row."""
         inventory, summary = self._inventory, self.summary
         if summary.rejected_count:
@@ -177,39 +192,19 @@ class Loader:
             summary.incomplete_case_count = inventory.select_value(statement)
             return
         plans = plan_replacements(self._client, inventory, inventory.list_cases())
-        delete_documents = partial(self._delete_absent_documents, is_complete=is_complete)
-        for plan, _ in map_concurrently(delete_documents, plans, self._options.concurrency):
+        for plan, _ in map_concurrently(self._delete_absent_documents, plans, self._options.concurrency):
             summary.replaced_case_count += plan.case_count
             summary.deleted_count += len(plan.deleted_documents)
             self._report_rejections(plan.rejections)
 
-    def _delete_absent_documents(self, plan: CaseReplacement, is_complete: bool) -> None:
+    def _delete_absent_documents(self, plan: CaseReplacement) -> None:
         """Also without such documents, because the barrier of an interrupted run may be incomplete."""
-        if self._options.dry_run:
-            return
-        if plan.deleted_documents and not is_complete:
-            # The validation, which found no private one among them, may have been hours ago.
-            private_ids = {
-                each.id for each in self._client.list_case_documents(plan.case_ids, private_only=True)
-            }
-            if private_ids := private_ids.intersection(each.id for each in plan.deleted_documents):
-                raise ConflictError(
-                    f"id={min(private_ids)!r} has become private, and the input lacks it; "
-                    "repeat the load with --expect-rows to delete it"
-                )
-        self._client.delete_cases(plan.case_ids, plan.kept_ids)
-
-
-def detects_truncation(paths: Sequence[Path], options: LoadOptions) -> bool:
-    """Gzip, Parquet and XLSX files end in a trailer. A directory or a pipe may lack whole files."""
-    return all(
-        path.is_file()
-        and (
-            path.suffix.lower() == ".gz"
-            or (options.input_format or find_format(path)) in (InputFormat.PARQUET, InputFormat.XLSX)
-        )
-        for path in paths
-    )
+        if self._options.expected_row_count is None:
+            # The validation found no such document, so another client has saved it since.
+            if plan.deleted_documents:
+                raise ConflictError(describe_unproven_deletion(plan))
+        elif not self._options.dry_run:
+            self._client.delete_cases(plan.case_ids, plan.kept_ids)
 
 
 @contextmanager

@@ -81,6 +81,7 @@ class LoadOptions:
     decimal_separator: DecimalSeparator | None = None
     chunk_size: int | None = None
     replace_cases: bool = False
+    reconcile: bool = False
     legacy_chunks: LegacyChunks | None = None
     dry_run: bool = False
     resume: bool = False
@@ -104,6 +105,10 @@ class LoadOptions:
     @cached_property
     def private_name(self) -> str:
         return self.private_column or "private"
+
+    @property
+    def may_delete(self) -> bool:
+        return self.expected_row_count is not None and (self.replace_cases or self.reconcile)
 
     def is_text_format(self, input_format: InputFormat) -> bool:
         """Return whether a file of that format is one row, which its path identifies."""

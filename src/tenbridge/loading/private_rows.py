@@ -1,4 +1,4 @@
-"""Refuses an input that would delete a private document of its cases, or share its text under a new id."""
+"""Refuses an input that would share the text of a private document of its cases under a new id."""
 
 from collections.abc import Iterable
 from itertools import islice
@@ -14,14 +14,12 @@ from tenbridge.loading.options import MIN_CHUNK_SIZE, LoadOptions
 from tenbridge.protocol.documents import CaseDocument
 
 # A first chunk fills half of the chunk size, less the whitespace at its ends.
-_PREFIX_LENGTH = MIN_CHUNK_SIZE // 2 - len(" \r\n\r\n")
-_UNFLAGGED_ROWS = f"private IS NULL AND error IS NULL AND id_source != {IdSource.POSITION}"
+PREFIX_LENGTH = MIN_CHUNK_SIZE // 2 - len(" \r\n\r\n")
+UNFLAGGED_ROWS = f"private IS NULL AND error IS NULL AND id_source != {IdSource.POSITION}"
 
 
-def check_private_documents(
-    client: Client, inventory: Inventory, options: LoadOptions, *, may_delete_private: bool
-) -> None:
-    """Raise InvalidRequestError. The flag of a deleted document is lost, so a later load would share it."""
+def check_private_documents(client: Client, inventory: Inventory, options: LoadOptions) -> None:
+    """Raise InvalidRequestError."""
     inventory.database.execute("CREATE TABLE private_texts (prefix TEXT, is_numbered INTEGER, id TEXT)")
     inventory.database.execute("CREATE INDEX private_texts_by_prefix ON private_texts (prefix, is_numbered)")
     if not options.replace_cases and not inventory.select_value(
@@ -37,12 +35,6 @@ def check_private_documents(
     for plan in plan_replacements(client, inventory, former_cases, private_only=True):
         _add_private_texts(client, inventory, plan.absent_documents)
     for plan in plan_replacements(client, inventory, inventory.list_cases(condition), private_only=True):
-        if options.replace_cases and plan.deleted_documents and not may_delete_private:
-            raise InvalidRequestError(
-                f"--replace-cases would delete the private id={plan.deleted_documents[0].id!r}, "
-                "and a truncated file also lacks rows; pass --expect-rows with the row count that the "
-                "exporting system reports"
-            )
         _add_private_texts(client, inventory, plan.absent_documents)
     if options.default_flag is None and inventory.select_value("SELECT 1 FROM private_texts"):
         _check_new_rows(client, inventory)
@@ -62,7 +54,7 @@ def _add_private_texts(client: Client, inventory: Inventory, documents: Iterable
 def _check_new_rows(client: Client, inventory: Inventory) -> None:
     """A file was renamed, or an export has gained ids. Two rows that both have ids of their own differ."""
     statement = "SELECT id FROM private_texts WHERE prefix = ? AND is_numbered >= ?"
-    for rows in inventory.list_batches(_UNFLAGGED_ROWS):
+    for rows in inventory.list_batches(UNFLAGGED_ROWS):
         matches = {}
         for row in rows:
             prefix = _get_prefix(inventory.read_content(row).text)
@@ -79,4 +71,4 @@ def _check_new_rows(client: Client, inventory: Inventory) -> None:
 
 
 def _get_prefix(text: str) -> str:
-    return text.strip()[:_PREFIX_LENGTH]
+    return text.strip()[:PREFIX_LENGTH]

@@ -64,6 +64,9 @@ class RowStager:
             row.error_code, row.error = error.code, error.detail
         except (ValueError, TypeError, RecursionError) as error:
             row.error_code, row.error = InvalidRequestError.code, str(error)
+        if content is None and mapped.text:
+            # The text identifies the stored copy of a rejected numbered row.
+            content = Content(mapped.text.encode(errors="replace").decode())
         inventory.add_row(row, content)
 
     def _identify_row(self, row: InputRow, mapped: MappedRow) -> None:

@@ -59,7 +59,7 @@ class TextFileResolver:
         for step, condition in (
             (self._match_sources, _FILES),
             (self._match_texts, _UNRESOLVED_FILES),
-            (self._match_shared_partitions, _UNRESOLVED_FILES),
+            (self._match_shared_partitions, f"{_FILES} AND id IS NULL"),
             (self._match_qualified_paths, _UNRESOLVED_FILES),
             (self._resolve_remaining_files, _UNRESOLVED_FILES),
         ):

@@ -6,6 +6,7 @@ from msgspec.structs import astuple
 
 from tenbridge.client import Client
 from tenbridge.errors import ConflictError, InvalidRequestError
+from tenbridge.loading.case_replacement import describe_unproven_deletion, plan_replacements
 from tenbridge.loading.concurrency import map_concurrently
 from tenbridge.loading.documents import IdSource, InputRow
 from tenbridge.loading.inventory import Inventory
@@ -13,6 +14,7 @@ from tenbridge.loading.legacy_rows import LegacyMigration
 from tenbridge.loading.mapping import RowMapper
 from tenbridge.loading.numbered_rows import NumberedRowChecker
 from tenbridge.loading.options import LoadOptions
+from tenbridge.loading.private_copies import reject_private_copies
 from tenbridge.loading.private_rows import check_private_documents
 from tenbridge.loading.rows import Rejection, Row
 from tenbridge.loading.spellings import IdSpellings, adopt_written_ids, reject_respelled_rows
@@ -63,10 +65,12 @@ class InputValidator:
                 inventory.update_rows([row for row in rows if self._check_row(row, spellings, stored)])
         self.migration.reject_orphaning_rows()
 
-    def check_input(self, on_rejection: Callable[[Rejection], None], *, is_complete: bool) -> None:
-        """`is_complete` says that the input cannot be a truncated one."""
+    def check_input(self, on_rejection: Callable[[Rejection], None]) -> None:
+        client, options = self._client, self._options
         inventory, numbered_rows = self._inventory, self._numbered_rows
         self._check_legacy_chunks(on_rejection)
+        if not options.training_pairs and client.count_private_documents():
+            self._check_unflagged_rows()
         rejected_rows = inventory.select_rows("error IS NOT NULL LIMIT 1")
         if rejected_rows and numbered_rows.overwriting_row:
             raise InvalidRequestError(
@@ -74,17 +78,24 @@ class InputValidator:
                 f"id={numbered_rows.overwriting_row.id!r} would be overwritten, and may hold the only "
                 "copy of that row; fix the rejected rows"
             )
-        if self._options.training_pairs or not self._client.count_private_documents():
-            return
+        # After a rejection, nothing is deleted.
+        may_delete = options.replace_cases and not (options.training_pairs or rejected_rows)
+        if may_delete and options.expected_row_count is None:
+            for plan in plan_replacements(client, inventory, inventory.list_cases()):
+                if plan.deleted_documents:
+                    raise InvalidRequestError(describe_unproven_deletion(plan))
+
+    def _check_unflagged_rows(self) -> None:
+        inventory, numbered_rows = self._inventory, self._numbered_rows
         if row := numbered_rows.unflagged_row:
             raise InvalidRequestError(
                 f"{inventory.locate_row(row)}: the row has neither an id nor a flag, and may be one of "
                 "the site's private rows at another position; give it a private value, "
                 "or pass --default-flag true or false"
             )
-        # After a rejection, nothing is deleted.
-        may_delete_private = is_complete or bool(rejected_rows)
-        check_private_documents(self._client, inventory, self._options, may_delete_private=may_delete_private)
+        check_private_documents(self._client, inventory, self._options)
+        if self._options.default_flag is None:
+            reject_private_copies(self._client, inventory)
 
     def _fetch_batch(self, rows: list[InputRow]) -> tuple[IdSpellings, StoredRows]:
         spellings = IdSpellings(self._client, rows)

@@ -5,6 +5,7 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 from tenbridge.protocol.api import RequestBody
+from tenbridge.protocol.feature_levels import gate_field
 from tenbridge.protocol.method import Caller, Method
 
 DEFAULT_LIST_LIMIT = 1_000
@@ -12,10 +13,11 @@ MAX_LIST_LIMIT = 10_000
 
 
 class DocumentListQuery(RequestBody, frozen=True):
-    """`cursor` is the previous page's `next_cursor`."""
+    """`cursor` is the previous page's `next_cursor`. With `private_only`, any page may be short or empty."""
 
     cursor: Annotated[str, Meta(max_length=64)] | None = None
     limit: Annotated[int, Meta(ge=1, le=MAX_LIST_LIMIT)] = DEFAULT_LIST_LIMIT
+    private_only: Annotated[bool, gate_field(2)] = False
 
 
 class ListedDocument(Struct, frozen=True, gc=False):
@@ -35,6 +37,7 @@ class ShardListRequest(Struct, frozen=True):
     shard: int
     start_row: int
     limit: int
+    private_only: Annotated[bool, gate_field(2, is_ignorable=True)] = False
 
 
 class ShardListReply(Struct, frozen=True):

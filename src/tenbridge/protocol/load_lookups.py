@@ -1,5 +1,6 @@
 """The lookups with which `tenbridge load` identifies text files and checks rows without a flag."""
 
+import re
 from typing import Annotated
 
 from msgspec import Meta, Struct
@@ -10,6 +11,8 @@ from tenbridge.protocol.method import Caller, Method
 
 # The metadata field with a text file's path within the loaded directory.
 PATH_FIELD = "source_path"
+# The opaque id of a text file.
+FILE_ID = re.compile(r"file-[0-9a-f]{32}")
 
 
 class FileIdsRequest(RequestBody, frozen=True):

@@ -48,13 +48,14 @@ async def _read_page(site: SiteClient, query: DocumentListQuery) -> DocumentPage
         first_shard, generation, start_row = map(int, match.groups())
     documents: list[ListedDocument] = []
     for shard in range(first_shard, site.entry.shard_count):
-        shard_request = ShardListRequest(shard, start_row, query.limit - len(documents))
+        shard_request = ShardListRequest(shard, start_row, query.limit - len(documents), query.private_only)
         reply = await site.call_leader(shard, LIST_RECORDS, shard_request, LOOKUP_TIMEOUT_S)
         if generation not in (None, reply.loss_generation):
             raise ConflictError(
                 f"shard={shard} has lost data since the previous page; list again without a cursor"
             )
-        documents += reply.documents
+        # A node of release 0.2.0 ignores `private_only`.
+        documents += [each for each in reply.documents if each.private or not query.private_only]
         if reply.next_row is not None:
             return DocumentPage(documents, f"{shard}-{reply.loss_generation}-{reply.next_row}")
         generation, start_row = None, 0

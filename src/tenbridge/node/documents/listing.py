@@ -22,6 +22,9 @@ async def list_records(shards: LocalShards, request: ShardListRequest) -> ShardL
     documents: list[ListedDocument] = []
     for start in range(request.start_row, snapshot.row_count, ROWS_PER_TURN):
         rows = snapshot.find_live_rows(start, start + ROWS_PER_TURN)
+        if request.private_only and not len(rows := rows[~shared_rows.get_live_mask(rows)]):
+            await asyncio.sleep(0)
+            continue
         offsets = snapshot.id_offsets[start : min(start + ROWS_PER_TURN, snapshot.row_count) + 1]
         content = snapshot.id_bytes[offsets[0] : offsets[-1]].tobytes()
         bounds = list(pairwise((offsets - offsets[0]).tolist()))

@@ -1,0 +1,16 @@
+# A rejected private row left its stored copy shared
+
+**Found by** a review of the manual against the promises.
+
+**Symptom.** A row that became private and had an invalid amount was rejected, and other banks still found its former text.
+
+**Cause.** A rejection dropped the whole row, although its id and flag were known.
+
+**Fix.** Before it saves anything, `load` puts the stored chunks and metadata again with `private=true`, conditional on their revision. This covers every version of the id, and an unreadable file that
+has moved to `private=true/`. A numbered id may hold another row, so there the text must be equal.
+
+**Rejected.** Deleting the copy loses the only text and the flag. Saving the row without the invalid value stores data that the user has not exported.
+
+**Left.** A row that is rejected because another spelling of its id is stored hides nothing: that document may be another row. The rejection names both ids.
+
+**Cost.** One read and one put per such row. **Tests:** `tests/loading/test_private_copies.py`, `test_listing.py::test_rejected_private_row_hides_its_stored_record`.
