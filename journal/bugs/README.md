@@ -86,6 +86,7 @@ One file per bug, with its cause, fix and test.
 - [A delete of another spelling succeeds during a stall](delete-skips-spelling-check.md)
 - [The gateways' deletion journal removed live and backed-up documents](deletion-journal-removes-live-documents.md)
 - [A crash left a bulk deletion without a record of its ids](deletion-record-lacks-ids.md)
+- [A truncated export or a list of ids deleted saved documents](deletion-without-proof.md)
 - [A second SIGTERM left the demo's processes running](demo-interrupted-twice.md)
 - [A deposed coordinator listed old versions](deposed-coordinator-lists-old-versions.md)
 - [Old versions of rows won in directories](directory-order-and-table-parts.md)
@@ -165,6 +166,7 @@ One file per bug, with its cause, fix and test.
 - [A shard leader without the building weights blocked the cutover under writes](leader-without-building-weights.md)
 - [A leader without the active weights refused all puts](leader-without-weights.md)
 - [A restore skipped a case that had been deleted before the backup](legacy-loss-mark-blocks-restore.md)
+- [`delete --ids-file` kept an id that `list` had escaped](listed-id-is-not-deleted.md)
 - [A plain load deleted another document](load-replaces-other-document.md)
 - [A load wrote on the strength of an earlier read](load-writes-after-stale-check.md)
 - [A batch of long phrase searches failed another user's searches (partly open)](long-batch-refuses-other-users.md)
@@ -214,6 +216,7 @@ One file per bug, with its cause, fix and test.
 - [Padded ids were merged or missed](padded-ids-merge-or-miss.md)
 - [An interrupted restore left a shard in its earlier state](partial-install.md)
 - [A flag in a similar column was ignored](private-flag-in-metadata.md)
+- [A renamed private file, or a private row with a new id, was shared](private-text-is-shared-under-a-new-id.md)
 - [Build progress gave every member each bank's exact document count](progress-reveals-document-count.md)
 - [A bulk load of prose failed default searches](prose-load-fails-searches.md)
 - [Provisioning again overwrote the CA key, dropped revocations and revived removed tokens](provisioning-again-discards-secrets.md)
@@ -228,6 +231,7 @@ One file per bug, with its cause, fix and test.
 - [A change of members or coverage after a lost registry let a version go backward](reconfiguration-after-registry-loss.md)
 - [A refusal stopped useful retries, and did not stop useless ones](refusal-misdirects-retries.md)
 - [A second upgrade discards the registry if the first was to 4c9f90c](registry-without-trigger-is-discarded.md)
+- [A rejected private row left its stored copy shared](rejected-private-row-stays-shared.md)
 - [A rejection's advice deleted a case's rows](rejection-advice-deletes-case.md)
 - [The release gate accepts some harmful models (open)](release-gate-misses-declines.md)
 - [A reload accepted an expired certificate](reload-accepts-expired-certificate.md)
