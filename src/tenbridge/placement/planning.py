@@ -19,6 +19,7 @@ from msgspec.structs import replace
 
 from tenbridge.errors import ConflictError, InvalidRequestError
 from tenbridge.placement.layout import place_shards
+from tenbridge.protocol.configuration import Configuration
 from tenbridge.protocol.placement import (
     MOVABLE_REPLICA_COUNT,
     PlacedNode,
@@ -73,12 +74,12 @@ def assign_targets(
         if not (node.target_shards or node.is_leaving or node.name in silences_s)
     ]
     targets = {node.name: node.target_shards for node in active}
-    if len(active) == placement.active_count:
+    if len(active) == placement.active_count or len(kept) + len(spares) < placement.active_count:
         replaced = [node for node in active if node not in kept]
         replaced = sorted(replaced, key=lambda node: node.name not in silences_s)[: len(spares)]
         targets |= {node.name: () for node in replaced}
         targets |= _match_slots([node.target_shards for node in replaced], spares)
-    elif len(kept) + len(spares) >= placement.active_count:
+    else:
         slots = place_shards(placement.shard_count, MOVABLE_REPLICA_COUNT, placement.active_count)
         targets = _match_slots(slots, [*kept, *spares])
     nodes = tuple(replace(node, target_shards=targets.get(node.name, ())) for node in placement.nodes)
@@ -98,6 +99,15 @@ def _match_slots(slots: Iterable[Shards], nodes: list[PlacedNode]) -> dict[str, 
             targets[node.name] = slot
             assigned_indexes.add(index)
     return targets
+
+
+def list_settled_voters(configuration: Configuration) -> frozenset[str] | None:
+    """Return the voters that a shard's leader reports, or None while its log is changing them.
+
+    A former member votes until its successor does. That state lasts if the successor has died.
+    """
+    is_settled = not configuration.staging and len(configuration.voters) <= len(configuration.members)
+    return frozenset(configuration.voters) if is_settled else None
 
 
 def plan_step(
@@ -201,7 +211,9 @@ class _StepPlanner:
 
         Those shards then pause for one restart, because nothing else can restore their third replica.
         """
-        dead_names = {node.name for node in self._placement.nodes if self._is_decommissioned(node)}
+        dead_names = {
+            node.name for node in self._placement.nodes if self._is_absent(node) and not node.target_shards
+        }
         for node in self._placement.nodes:
             if self._can_add_shards(node) and self._can_restart(node, dead_names):
                 self._restart_node(node, _sort({*node.hosted_shards, *node.target_shards}))

@@ -72,7 +72,7 @@ def _list_blockers(
     for node in placement.nodes:
         report = reports.get(node.name)
         if report is None:
-            if node.target_shards or node.is_leaving or _count_missing_targets(placement):
+            if node.shards or node.target_shards or node.is_leaving or _count_missing_targets(placement):
                 blockers.append(f"{node.name} does not answer")
             continue
         if report.activity and node.hosted_shards != node.target_shards:

@@ -9,6 +9,7 @@ from tenbridge.node.search.readiness import MAX_RETURN_PENDING_ROWS
 from tenbridge.node.state.rollout import SiteControl
 from tenbridge.node.state.shards import LocalShards, ShardReplica
 from tenbridge.node.state.versions import VersionSlots
+from tenbridge.placement.planning import list_settled_voters
 from tenbridge.protocol.placement import READ_PLACEMENT_REPORT, MoveStage, PlacementReport, ReplicaReport
 from tenbridge.protocol.versions import ModelReference
 from tenbridge.service import TaskSet
@@ -63,9 +64,7 @@ class PlacementReporter:
         stages = [
             self._find_stage(replica, model, model.sha256 in indexed_digests) for model in record.models
         ]
-        configuration = replica.log.configuration
-        is_settled = not configuration.staging and set(configuration.voters).issubset(configuration.members)
-        voters = frozenset(configuration.voters) if replica.log.is_leader and is_settled else None
+        voters = list_settled_voters(replica.log.configuration) if replica.log.is_leader else None
         return ReplicaReport(*stages[0], is_built=stages[-1][0] == "ready", voters=voters)
 
     def _find_stage(
