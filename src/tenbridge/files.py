@@ -12,6 +12,8 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import BinaryIO
 
+from tenbridge.errors import ConflictError
+
 # The log's fsync waits for the writes that are queued before it, so a large file is flushed in steps.
 SYNC_INTERVAL_BYTES = 4 * 1024**2
 DISK_STALL_TIMEOUT_S = 15.0
@@ -69,6 +71,17 @@ def punch_hole(descriptor: int, offset: int, size: int) -> None:
 def list_matching_paths(directory: Path, name_regex: str) -> list[Path]:
     """Return the entries whose whole name matches. Others, such as `lost+found`, belong to other programs."""
     return [path for path in directory.iterdir() if re.fullmatch(name_regex, path.name, re.ASCII)]
+
+
+def require_replaceable_output(path: Path, option: str, prefix: bytes) -> None:
+    """Raise if `path` is a file with content, unless that starts with `prefix` like an earlier output."""
+    if path.is_file():
+        with path.open("rb") as file:
+            if file.read(len(prefix)) not in (b"", prefix):
+                raise ConflictError(
+                    f"{option}={path} exists, and is no earlier output of this command; "
+                    "remove it, or pass another path"
+                )
 
 
 def remove_temporary_files(directory: Path) -> None:

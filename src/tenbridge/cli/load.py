@@ -14,6 +14,7 @@ from typer import Option
 from tenbridge.cli.connection import Connection, JsonFlag, add_connection_options
 from tenbridge.cli.input import check_encoding, read_id_lines
 from tenbridge.cli.output import create_console, print_diagnostic, print_json, print_text
+from tenbridge.files import require_replaceable_output
 from tenbridge.loading.options import (
     MAX_CHUNK_SIZE,
     MIN_CHUNK_SIZE,
@@ -244,6 +245,8 @@ def _check_arguments(paths: list[Path], encoding: str, report_path: Path | None)
     check_encoding(encoding)
     if report_path and any(report_path.resolve().is_relative_to(path.resolve()) for path in paths):
         raise typer.BadParameter(f"{report_path} is part of the input", param_hint="--rejects")
+    if report_path:
+        require_replaceable_output(report_path, "--rejects", "file,line,id,".encode("utf-8-sig"))
 
 
 @contextmanager

@@ -13,6 +13,7 @@ from tenbridge.cli.connection import Connection, add_connection_options
 from tenbridge.cli.input import check_encoding
 from tenbridge.cli.output import create_console, escape_controls, print_diagnostic, print_text
 from tenbridge.cli.search_options import SitesOption
+from tenbridge.files import require_replaceable_output, write_atomically
 from tenbridge.limits import MAX_TIMEOUT_MS
 from tenbridge.loading.options import InputFormat, LoadOptions, Quoting, normalize_name
 
@@ -78,6 +79,7 @@ def screen_customers(
         raise typer.BadParameter(f"{output} is the input", param_hint="--output")
     if not output.parent.is_dir():
         raise typer.BadParameter(f"{output.parent} is not a directory", param_hint="--output")
+    require_replaceable_output(output, "--output", ",".join(report.MatchRow._fields[:3]).encode())
     check_encoding(encoding)
     input_format = input_format or find_format(path)
     options = LoadOptions(
@@ -146,8 +148,6 @@ def _list_problems(customers: "Sequence[Customer]") -> list[str]:
 
 
 def _report_lines(lines: Sequence[str], log_path: Path) -> None:
-    from tenbridge.files import write_atomically
-
     for line in lines[:_MAX_PRINTED_LINES]:
         print_diagnostic(line)
     log_path.unlink(missing_ok=True)
