@@ -2,6 +2,7 @@
 
 One file per bug, with its cause, fix and test.
 
+- [An abandoned restore left chunks that no delete removed](abandoned-restore-leaves-partial-records.md)
 - ["No document contains the identifier" did not name the filter](absent-identifier-ignores-filter.md)
 - [Abstentions leave fewer contributors than P7's check requires (open)](abstentions-lower-contributor-count.md)
 - [Access routes ignored a rollback](access-routes-ignore-rollback.md)
@@ -24,6 +25,7 @@ One file per bug, with its cause, fix and test.
 - [A backup that verified could not be restored](backup-of-damaged-weights.md)
 - [A backup of an emptied shard claimed every acknowledged write](backup-of-lost-shard-claims-every-write.md)
 - [A backup of a rolled-back shard claimed every write](backup-of-rolled-back-shard.md)
+- [One fast clock made a backup claim later writes](backup-time-follows-fast-clock.md)
 - [One site's bad signature blocked every takeover](bad-signature-blocks-takeover.md)
 - [A batch above a bank's unused quota got nothing from it](batch-above-quota-omits-bank.md)
 - [Batches exceeded a small quota](batch-exceeds-quota.md)
@@ -152,6 +154,7 @@ One file per bug, with its cause, fix and test.
 - [Index damage under a running node hid documents](index-damage-while-running.md)
 - [Scores, queries and models reveal vectors and words (open)](inference-from-shared-values.md)
 - [`provision install` accepted an outdated consortium file](install-accepts-outdated-consortium.md)
+- [After a restore from nothing, legacy chunks survived private puts and deletes](installed-backup-keeps-legacy-chunks.md)
 - [An intact node is suspended after the upgrade](intact-node-suspended-after-upgrade.md)
 - [A filter value with an invisible character missed without a notice](invisible-character-in-filter-value.md)
 - [A named field that no JSON line had was ignored](jsonl-ignores-absent-column.md)
@@ -209,6 +212,7 @@ One file per bug, with its cause, fix and test.
 - [An order conflict left a row with a padded id shared](order-conflict-misses-padded-id.md)
 - [An outdated `ca.pem` restores a removed authority](outdated-ca-file-restores-authority.md)
 - [Commands crashed outside a UTF-8 locale](output-encoding-traceback.md)
+- [`backup plan --output` overwrote the backup that it had read](output-path-overwrites-any-file.md)
 - [Starting a gateway while its predecessor drained forked the audit chain](overlapping-start-forks-audit-chain.md)
 - [An overwritten hit failed a search that had enough coverage](overwritten-hit-fails-search.md)
 - [The owner's audit log misstated decisions, reads and shed searches](owner-audit-misstates-access.md)

@@ -12,7 +12,7 @@ from tenbridge.cli.connection import Connection, JsonFlag, add_connection_option
 from tenbridge.cli.output import print_json, print_text
 from tenbridge.cli.servers import ConfigFile
 from tenbridge.errors import ConfigurationError
-from tenbridge.files import write_atomically
+from tenbridge.files import require_replaceable_output, write_atomically
 
 if TYPE_CHECKING:
     from tenbridge.protocol.backup import BackupSummary
@@ -89,6 +89,7 @@ def restore_backup(
         print_text(f"Shards {response.kept_shards} were kept, and may lack the backup's writes and deletes.")
     print_text("The policy now has the backup's restrictions too; check `tenbridge policy show`.")
     if response.restored_count:
+        print_text("Named tokens and access requests were not imported.")
         print_text(_REOPEN_INSTRUCTION)
 
 
@@ -102,6 +103,11 @@ def accept_data_loss(connection: Connection, as_json: JsonFlag = False) -> None:
         print_json(response)
     elif response.shards:
         print_text(f"Shards {response.shards} accept writes again.")
+        if response.partial_shards:
+            print_text(
+                f"Shards {response.partial_shards} hold only a part of the backup. "
+                "Records that lacked a chunk were removed."
+            )
         print_text(
             "Repeat the lost writes, DELETES and private flags, and then run `tenbridge policy reopen`."
         )
@@ -119,6 +125,7 @@ def plan_restore(
     """Plan a restore from nothing, once, on any node's host while the site is down."""
     from tenbridge.cluster import restore
 
+    require_replaceable_output(output, "--output", b'{"backup":')
     plan = restore.plan_restore(path, config_file, use_coordinator=not without_coordinator)
     write_atomically(output, msgspec.json.encode(plan))
     _print_restore_point(plan.backup)

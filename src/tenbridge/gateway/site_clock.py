@@ -1,4 +1,4 @@
-"""The time of day for named tokens: the median of the gateway's clock and those of shard 0's nodes."""
+"""The time of day for tokens and backups: the median of the gateway's clock and those of shard 0's nodes."""
 
 import asyncio
 import statistics

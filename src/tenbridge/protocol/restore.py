@@ -7,7 +7,7 @@ from msgspec import Meta, Struct, field
 from tenbridge.protocol.api import RequestBody
 from tenbridge.protocol.data_loss import EntryId, PolicyCopy
 from tenbridge.protocol.documents import Document, StoredPair
-from tenbridge.protocol.feature_levels import FIRST_LEVEL
+from tenbridge.protocol.feature_levels import FIRST_LEVEL, gate_field
 from tenbridge.protocol.method import Caller, Empty, Method
 
 MAX_BACKUP_ID_LENGTH = 64
@@ -68,10 +68,11 @@ class RestoreResponse(Struct, frozen=True, omit_defaults=True):
     kept_shards: list[int] = []
 
 
-class AcceptanceResponse(Struct, frozen=True):
-    """`shards` had refused writes."""
+class AcceptanceResponse(Struct, frozen=True, omit_defaults=True):
+    """`shards` had refused writes. Of them, `partial_shards` had an unfinished import."""
 
     shards: list[int]
+    partial_shards: Annotated[list[int], gate_field(2, is_ignorable=True)] = []
 
 
 class BackupReference(Struct, frozen=True):

@@ -9,6 +9,7 @@ always be ordered.
 3. Until the import finishes, the shard refuses client writes and the entries of other backups.
 4. An import finishes only in the generation in which it began or resumed, because a new generation may lack
    entries that the restoring client has already sent.
+5. An abandoned import loses its partial records before the site reopens.
 """
 
 from collections.abc import Callable
@@ -21,6 +22,9 @@ from tenbridge.protocol.data_loss import EntryId
 from tenbridge.protocol.restore import BackupReference, RecoveryAction, ShardStatus
 
 Phase = Literal["none", "discarding", "importing", "restored", "kept"]
+
+# The `backup_id` of a kept shard that holds whole records from a part of a backup.
+PARTIAL_BACKUP_ID = "partial"
 
 
 class ShardHistory(NamedTuple):
@@ -51,6 +55,11 @@ class RecoveryState(Struct, frozen=True):
     @property
     def is_restoring(self) -> bool:
         return self.phase in ("discarding", "importing")
+
+    @property
+    def may_have_partial_records(self) -> bool:
+        """An import is abandoned by keeping the shard without a `backup_id`."""
+        return self.phase == "kept" and not self.backup_id
 
     def refuses_writes(self, loss_generation: int) -> bool:
         return self.is_restoring or loss_generation > self.recovered_generation

@@ -6,6 +6,7 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from tenbridge.errors import InvalidRequestError, TenbridgeError, UnavailableError
+from tenbridge.gateway.site_clock import SiteClock
 from tenbridge.protocol import backup
 from tenbridge.protocol.backup import (
     SECTIONS,
@@ -32,6 +33,8 @@ CALL_TIMEOUT_S = 20.0
 class BackupRoutes:
     def __init__(self, site: SiteClient) -> None:
         self._site = site
+        self._clock = SiteClock(site)
+        self._measured_backup_id = ""
 
     @property
     def _peers(self) -> dict[str, Peer]:
@@ -92,9 +95,7 @@ class BackupRoutes:
             if cursor.shard == 0:
                 return await self._read_model_part(cursor, cursor.export)
             cursor = BackupCursor(cursor.backup_id, cursor.page_number, cursor.shard - 1)
-        export = cursor.export or await self._site.call_any(
-            backup.OPEN_EXPORT, cursor.shard, CALL_TIMEOUT_S, cursor.shard
-        )
+        export = cursor.export or await self._open_export(cursor)
         section = SECTIONS[cursor.section_index]
         request = ExportRequest(export.export_id, section, cursor.start_key)
         reply = await self._peers[export.node].call(backup.READ_EXPORT, request, CALL_TIMEOUT_S)
@@ -105,6 +106,15 @@ class BackupRoutes:
         return ShardEntries(
             cursor.shard, export.time, section, reply.entries, export.feature_level
         ), following
+
+    async def _open_export(self, cursor: BackupCursor) -> ExportHandle:
+        """A late time would claim writes that the export lacks, so no single fast clock may set it."""
+        if cursor.backup_id != self._measured_backup_id:
+            await self._clock.measure_offsets()
+            self._measured_backup_id = cursor.backup_id
+        site_time = self._clock.read_earliest_time()
+        export = await self._site.call_any(backup.OPEN_EXPORT, cursor.shard, CALL_TIMEOUT_S, cursor.shard)
+        return replace(export, time=min(export.time, site_time))
 
     async def _read_model_part(
         self, cursor: BackupCursor, export: ExportHandle

@@ -165,7 +165,8 @@ class RestoreRoutes:
         for shard, report in zip(accepted_shards, await self._call_leaders(requests), strict=True):
             if report.refuses_writes:
                 raise ConflictError(f"shard={shard} has lost data again, or has started a restore")
-        return create_json_response(AcceptanceResponse(accepted_shards))
+        partial_shards = [each.shard for each in requests if each.action == "keep"]
+        return create_json_response(AcceptanceResponse(accepted_shards, partial_shards))
 
     async def _inspect_shards(self, request: RestoreRequest) -> list[ShardReport]:
         shards = range(self._site.entry.shard_count)

@@ -9,6 +9,7 @@ import secrets
 import msgspec
 
 from tenbridge.errors import ConflictError
+from tenbridge.node.documents.partial_records import PartialRecordRemover
 from tenbridge.node.documents.revived_chunks import RevivedChunkService
 from tenbridge.node.documents.service import DocumentService
 from tenbridge.node.state.data_loss import DataLossGuard
@@ -38,6 +39,7 @@ from tenbridge.storage.commands import (
     PutCommand,
     RestorePolicyCommand,
 )
+from tenbridge.storage.recovery_state import PARTIAL_BACKUP_ID
 from tenbridge.transport.network import Network
 
 CLOSURE_REASON = "lost documents were restored from a backup"
@@ -63,6 +65,7 @@ class RestoreService:
         self._documents = documents
         self._loss_guard = loss_guard
         self._revived_chunks = RevivedChunkService(network, shards, tasks)
+        self._partial_records = PartialRecordRemover(self._site, tasks)
         network.register(UPDATE_RECOVERY, self._update_recovery)
         network.register(IMPORT_ENTRIES, self._import_entries)
         network.register(RESTORE_POLICY, self._restore_policy)
@@ -97,11 +100,27 @@ class RestoreService:
             elif replica.state.recovery.refuses_writes:
                 await self._revived_chunks.link_parent_records(replica)
             command = ChangeRecoveryCommand(request.action, request.backup.backup_id, request.if_revision)
-            # After a reopening, no replica may serve the state from before the import.
-            await replica.commit_command(command, barrier=request.action in ("finish", "keep"))
+            if request.action == "keep" and replica.state.recovery.state.is_restoring:
+                await self._abandon_import(replica, command)
+            else:
+                # After a reopening, no replica may serve the state from before the import.
+                await replica.commit_command(command, barrier=request.action in ("finish", "keep"))
             if starts_import:
                 await _discard_rows(replica)
+        await self._partial_records.remove_records(replica)
         return _create_report(replica, request.backup)
+
+    async def _abandon_import(self, replica: ShardReplica, command: ChangeRecoveryCommand) -> None:
+        """The shard records `command.backup_id` only once its records are whole."""
+        await replica.commit_command(ChangeRecoveryCommand("keep", "", command.if_revision))
+        await self._partial_records.remove_records(replica)
+        recovery = replica.state.recovery
+        if (
+            command.backup_id
+            and recovery.state.backup_id == PARTIAL_BACKUP_ID
+            and not recovery.refuses_writes
+        ):
+            await replica.commit_command(ChangeRecoveryCommand("keep", command.backup_id, recovery.revision))
 
     async def _import_entries(self, caller: Identity, request: ImportRequest) -> int:
         replica = await self._confirm_leader(request.shard)
@@ -156,17 +175,20 @@ class RestoreService:
         return (await self._confirm_leader(0)).state.control.access.policy.closed_reason is None
 
     async def _list_restoring_shards(self, caller: Identity, request: Empty) -> list[int]:
-        return [each.shard for each in self._list_blocked_leaders() if each.state.recovery.state.is_restoring]
+        states = {each.shard: each.state.recovery.state for each in self._list_leaders()}
+        return [shard for shard, each in states.items() if each.is_restoring or each.may_have_partial_records]
 
     async def _await_chunk_links(self, caller: Identity, shard: int) -> Empty:
         replica = await self._confirm_leader(shard)
-        if replica.state.recovery.refuses_writes and replica.state.recovery.state.phase != "importing":
+        if replica.state.recovery.state.phase != "importing":
             await self._revived_chunks.link_parent_records(replica)
         return Empty()
 
+    def _list_leaders(self) -> list[ShardReplica]:
+        return [each for each in self._shards.replicas.values() if each.log.is_leader]
+
     def _list_blocked_leaders(self) -> list[ShardReplica]:
-        replicas = self._shards.replicas.values()
-        return [each for each in replicas if each.log.is_leader and each.state.recovery.refuses_writes]
+        return [each for each in self._list_leaders() if each.state.recovery.refuses_writes]
 
     async def _advance_recoveries(self) -> None:
         if self._shards.policy.closed_reason:
@@ -179,6 +201,7 @@ class RestoreService:
             async with asyncio.timeout(CALL_TIMEOUT_S):
                 shards = [replica.shard for replica in self._list_blocked_leaders()]
                 await asyncio.gather(*map(self._accept_reopened_state, shards))
+        await asyncio.gather(*map(self._partial_records.remove_records, self._list_leaders()))
 
     async def _accept_reopened_state(self, shard: int) -> None:
         """The loss closed the site before `revision` was read, so an open site has been reopened since."""

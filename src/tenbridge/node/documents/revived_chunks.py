@@ -1,4 +1,4 @@
-"""Links the records whose legacy chunks `ID#N` a recovering shard holds. See `storage/chunk_links.py`.
+"""Links the records whose legacy chunks `ID#N` a shard holds. See `storage/chunk_links.py`.
 
 The shard may have returned to a state before the write of `ID` that deleted those chunks. That record's shard
 may be intact, and would then not look for them when the operator repeats the write.
@@ -8,6 +8,7 @@ import asyncio
 from collections import defaultdict
 from collections.abc import Iterable
 
+from tenbridge.node.documents.shared_jobs import ShardTasks
 from tenbridge.node.state.shards import LocalShards, ShardReplica
 from tenbridge.protocol.chunk_ids import get_parent_id
 from tenbridge.protocol.documents import compute_digest_shard, hash_document_id
@@ -26,21 +27,16 @@ class RevivedChunkService:
     def __init__(self, network: Network, shards: LocalShards, tasks: TaskSet) -> None:
         self._site = network.get_site(network.identity.site)
         self._shards = shards
-        self._tasks = tasks
-        # shard -> the state that its last task links the records of, and that task
-        self._jobs: dict[int, tuple[tuple[str, int, int], asyncio.Task[None]]] = {}
+        self._tasks = ShardTasks(tasks, "link the records of legacy chunks")
         network.register(RELINK_CHUNKS, self._relink_chunks)
 
     async def link_parent_records(self, replica: ShardReplica) -> None:
         """Millions of chunks take longer than the caller's timeout, so a retry joins the earlier attempt."""
         # A further closure can mean that another shard has lost its links.
-        state = replica.state.recovery.revision, replica.rows.row_count, self._shards.policy.closure_revision
-        job_state, task = self._jobs.get(replica.shard, (None, None))
-        if task is None or job_state != state or (task.done() and task.exception()):
-            links = self._send_links(scan_parent_ids(replica.rows))
-            task = self._tasks.spawn(links, "link the records of revived chunks")
-            self._jobs[replica.shard] = state, task
-        await asyncio.shield(task)
+        state = replica.state.recovery.revision, self._shards.policy.closure_revision
+        await self._tasks.run_task(
+            replica.shard, state, lambda: self._send_links(scan_parent_ids(replica.rows))
+        )
 
     async def link_imported_chunks(self, ids: Iterable[str]) -> None:
         """Call it before saving `ids`, so that an importing shard never holds a chunk without a link."""

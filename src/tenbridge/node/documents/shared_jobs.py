@@ -1,9 +1,11 @@
-"""Thread jobs that a retry joins, so that work which outlasts one call's timeout is still used."""
+"""Jobs that a retry joins, so that work which outlasts one call's timeout is still used."""
 
 import asyncio
-from collections.abc import Callable, Hashable
+from collections.abc import Callable, Coroutine, Hashable
 from concurrent.futures import Executor
-from typing import Generic, TypeVar
+from typing import Any, Generic, TypeVar
+
+from tenbridge.service import TaskSet
 
 ResultT = TypeVar("ResultT")
 
@@ -44,3 +46,21 @@ class SharedJobs(Generic[ResultT]):
     def _remove_finished_job(self, key: Hashable) -> None:
         if key in self._jobs and self._jobs[key].thread_future.done():
             del self._jobs[key]
+
+
+class ShardTasks:
+    """Runs a coroutine once for each state of a shard, or again after it has failed."""
+
+    def __init__(self, tasks: TaskSet, name: str) -> None:
+        self._tasks = tasks
+        self._name = name
+        self._last_tasks: dict[int, tuple[Hashable, asyncio.Task[None]]] = {}
+
+    async def run_task(
+        self, shard: int, state: Hashable, function: Callable[[], Coroutine[Any, Any, None]]
+    ) -> None:
+        last_state, task = self._last_tasks.get(shard, (None, None))
+        if task is None or last_state != state or (task.done() and task.exception()):
+            task = self._tasks.spawn(function(), self._name)
+            self._last_tasks[shard] = state, task
+        await asyncio.shield(task)

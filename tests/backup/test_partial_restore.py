@@ -1,0 +1,85 @@
+"""A restore yields whole records and all of the backup's state, or says what it lacks."""
+
+import pytest
+from msgspec.structs import replace
+
+from tenbridge.protocol.backup import ShardEntries, encode_frame, read_frames
+from tenbridge.protocol.documents import decode_document
+from tests.backup.test_running_restore import (
+    NODE,
+    SETTINGS,
+    SINGLE_NODE,
+    create_clients,
+    empty_nodes,
+    post_frames,
+    read_state,
+    rewrite_pages,
+)
+from tests.process.support import create_cluster
+from tests.records.support import create_legacy_lines
+from tests.support.commands import run_command
+
+SUFFIXES = ("", "#chunk=2", "#chunk=3", "#chunk=4")
+IMPORTED_CHUNKS = {"whole": (0, 1, 2, 3), "first": (0,), "start": (0, 1), "gap": (0, 1, 3), "end": (2, 3)}
+
+
+def is_document_page(page):
+    return isinstance(page.content, ShardEntries) and page.content.section == "documents"
+
+
+def filter_documents(page, is_selected):
+    if not is_document_page(page):
+        return page
+    entries = [entry for entry in page.content.entries if is_selected(decode_document(entry[1]).id)]
+    return replace(page, content=replace(page.content, entries=entries))
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with create_cluster(tmp_path / "cluster", shards=1, **SINGLE_NODE) as cluster:
+        yield cluster
+
+
+@pytest.mark.parametrize("command", ["accept-loss", "restore"])
+def test_abandoned_import_keeps_only_whole_records(cluster, tmp_path, command):
+    (admin, loader), path = create_clients(cluster), tmp_path / "backup"
+    admin.create_backup(tmp_path / "other")
+    loader.put_documents({"id": each, "chunks": list("abcd")} for each in IMPORTED_CHUNKS)
+    first_line, *chunk_lines = create_legacy_lines("legacy", "text", 2)
+    loader.put_documents([first_line | {"chunk_count": 2}, *chunk_lines, {"id": "single", "text": "text"}])
+    admin.create_backup(path)
+    empty_nodes(cluster, NODE)
+    other_ids = ["legacy", "legacy#2", "single"]
+    ids = {key + SUFFIXES[index] for key, indexes in IMPORTED_CHUNKS.items() for index in indexes}
+    ids.update(other_ids)
+    with path.open("rb") as file:
+        pages = [filter_documents(page, ids.__contains__) for page, _ in read_frames(file)][:2]
+    assert post_frames(cluster, map(encode_frame, pages)) == [200, 200]
+    assert read_state(loader, sorted(ids)).keys() == ids
+
+    options = (tmp_path / "other", "--keep-shard", 0) if command == "restore" else ()
+    output = run_command("backup", command, *options, "--directory", cluster.directory).stdout
+    assert read_state(loader, sorted(ids)).keys() == {*other_ids, *(f"whole{each}" for each in SUFFIXES)}
+    assert ("only a part of the backup" if command == "accept-loss" else "were kept") in output
+    admin.change_policy(reopen=True)
+
+
+def test_installed_backup_links_a_legacy_chunk_that_precedes_its_row(start_cluster, tmp_path):
+    """Shards are read one after another, so a backup can hold a put and the chunk that it deleted."""
+    cluster, path = start_cluster(settings=SETTINGS, shards=1, **SINGLE_NODE), tmp_path / "backup"
+    admin, loader = create_clients(cluster)
+    loader.put_documents(create_legacy_lines("row", "text", 2))
+    admin.create_backup(path)
+
+    def remove_links(page):
+        if not isinstance(page.content, ShardEntries):
+            return page
+        entries = [entry for entry in page.content.entries if not entry[0].startswith(b"X")]
+        return replace(page, content=replace(page.content, entries=entries))
+
+    rewrite_pages(path, remove_links)
+    cluster.kill(NODE)
+    run_command("cluster", "restore", path, "--discard-data", "--directory", cluster.directory)
+    cluster.wait_until_healthy()
+    loader.put_document("row", "withdrawn", private=True)
+    assert read_state(loader, ["row", "row#2"]) == {"row": ("withdrawn", True)}
