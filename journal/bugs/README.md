@@ -37,6 +37,7 @@ One file per bug, with its cause, fix and test.
 - [Fragments of a broken private CSV row were shared](broken-csv-shares-private-text.md)
 - [A build's duration reveals a bank's size (open)](build-duration-reveals-size.md)
 - [A search's filter replaced the shared site filter](call-filter-drops-site-filter.md)
+- [A search's condition replaced the shared one on the same field](call-filter-replaces-shared-condition.md)
 - [A cancelled build's committed version is abandoned](cancelled-build-is-abandoned.md)
 - [A case deletion continued after its cancellation](cancelled-case-deletion-continues.md)
 - [A cancelled round's training blocked the next round](cancelled-round-blocks-next-round.md)
@@ -70,6 +71,7 @@ One file per bug, with its cause, fix and test.
 - [Smaller faults of the console](console-small-faults.md)
 - [Content left its owner after a withdrawal](content-follows-withdrawal-during-audit-wait.md)
 - [A failover between unequal clocks cut over early, or stopped the rounds](coordinator-clock-offset.md)
+- [A coordinator's crash left the round's sample on the nodes](coordinator-crash-leaves-sample.md)
 - [An invalid reload ended the coordinator](coordinator-exits-on-invalid-reload.md)
 - [A site with a corrupt database was reported as healthy](corrupt-site-reported-healthy.md)
 - [One cut link between two nodes blocks a cutover](cut-link-blocks-cutover.md)
@@ -114,6 +116,7 @@ One file per bug, with its cause, fix and test.
 - [An erasure waited for a rollback's whole backfill](erasure-waits-for-rollback.md)
 - [A dropout during the evaluation failed both sums](evaluation-dropout-fails-both-sums.md)
 - [Sites send the coordinator more than model updates (open)](evaluation-sums-are-unmasked.md)
+- [Watch events never expired at a bank without a watch](events-outlive-retention.md)
 - [A retry with an expired key undid a delete](expired-key-undoes-delete.md)
 - [Reads beyond the limit failed other users' searches (partly open)](extra-reads-refuse-other-users.md)
 - [A failed round or rollback took effect at a later takeover](failed-operation-takes-effect.md)
@@ -141,6 +144,7 @@ One file per bug, with its cause, fix and test.
 - [A request on a half-closed connection gets no response](half-closed-connection.md)
 - [`healthy` is true while the audit log refuses every search](healthy-despite-failing-audit-log.md)
 - [Status was healthy while every search failed](healthy-while-searches-fail.md)
+- [Documents that a share filter hides trained the shared model](hidden-documents-train-the-model.md)
 - [A hung disk at a gateway or the leading coordinator stopped new versions](hung-disk-blocks-versions.md)
 - [One node's hung disk failed every round](hung-trainer-disk.md)
 - [Hybrid ranking missed its recall target](hybrid-recall.md)
@@ -169,6 +173,7 @@ One file per bug, with its cause, fix and test.
 - [A shard leader without the building weights blocked the cutover under writes](leader-without-building-weights.md)
 - [A leader without the active weights refused all puts](leader-without-weights.md)
 - [A restore skipped a case that had been deleted before the backup](legacy-loss-mark-blocks-restore.md)
+- [ONNX Runtime sent telemetry from hosts with case files](libraries-send-telemetry.md)
 - [`delete --ids-file` kept an id that `list` had escaped](listed-id-is-not-deleted.md)
 - [A plain load deleted another document](load-replaces-other-document.md)
 - [A load wrote on the strength of an earlier read](load-writes-after-stale-check.md)
@@ -257,6 +262,7 @@ One file per bug, with its cause, fix and test.
 - [`replace` accepted a rolled-back peer](replace-with-rolled-back-peer.md)
 - [Provisioning commands refused their input after changing files](replace-with-two-new-addresses-fails.md)
 - [A replaced node's key stayed valid, and a restart forgot quota usage](replaced-key-and-quota-restart.md)
+- [Each replaced node extended the erasure deadline](replacement-extends-erasure-deadline.md)
 - [A replayed training import made replicas diverge](replayed-import-diverges-replicas.md)
 - [Listing access requests sent the analyst's name to every member](request-list-sends-user-name.md)
 - [A restored and reopened site kept refusing all banks](reset-policy-replaces-backup-policy.md)

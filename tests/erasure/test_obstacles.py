@@ -219,3 +219,30 @@ def test_overdue_erasure_is_a_problem_and_a_metric_until_the_pass_ends(start_clu
     assert read_overdue_seconds() > 0
     obstacle.rmdir()
     cluster.wait_until(lambda: not loader.get_status().problems and read_overdue_seconds() == 0)
+
+
+def test_empty_node_erases_the_dead_rows_that_it_copies_without_a_further_interval(start_cluster):
+    cluster = start_cluster(settings=SETTINGS, sites=1, shards=1)
+    loader, text = cluster.create_client(SITE, "loader"), create_canary()
+    loader.put_document("a", text)
+    loader.put_document("a", "replacement")
+    cluster.wipe(NODE)
+    cluster.start()
+    auditor = cluster.create_client(SITE, "auditor")
+    records = cluster.wait_until(lambda: auditor.query_audit(kind="erasure_finished").records)
+    assert {record.process for record in records} == {NODE}
+    assert not any(NODE in path.parts for path in find_files(cluster, text))
+
+
+def test_round_of_a_killed_coordinator_leaves_no_sample(start_cluster):
+    with apply_patches("hold_word_selection"):
+        cluster = start_cluster(settings=SETTINGS, sites=1, shards=1, replicas=1, nodes_per_site=1)
+    loader, coordinator = cluster.create_client(SITE, "loader"), cluster.create_coordinator_client()
+    loader.put_document("a", text := create_canary())
+    round_number = coordinator.start_round()
+    cluster.wait_until(lambda: any("training" in path.parts for path in find_files(cluster, text)))
+    cluster.restart("coordinator-0")
+    assert coordinator.wait_for_round(round_number).state == "failed"
+    loader.delete_document("a")
+    cluster.create_client(SITE, "admin").erase_deleted_documents(timeout_s=60)
+    assert find_files(cluster, text) == []

@@ -100,6 +100,47 @@ def test_filter_of_one_search_keeps_the_shared_site_filter(cluster):
     assert document.metadata["coverage"]["site_count"] == result.response.coverage.site_count == 1
 
 
+@pytest.mark.parametrize(
+    ("shared_filter", "call_filter", "expected_ids"),
+    [
+        ({"amount": {"gte": 9_000}}, {"amount": {"lt": 10_000}}, {"medium"}),
+        ({"amount": {"gte": 9_000}}, {"amount": {"gte": 0}}, {"medium", "large"}),
+        ({"metadata.amount": (100, 9_500)}, {"metadata.amount": {"gt": 100}}, {"medium"}),
+        ({"tags": "cash"}, {"tags": "wire"}, {"medium"}),
+        ({"tags": "cash"}, {"tags": "cash"}, {"small", "medium"}),
+        ({"site": "site-00"}, {"site": {"in": ("site-00", "site-01")}}, {"small", "medium", "large"}),
+    ],
+)
+def test_conditions_on_one_field_both_apply(cluster, shared_filter, call_filter, expected_ids):
+    loader, client = cluster.create_client(role="loader"), cluster.create_client()
+    documents = [("small", 100, ["cash"]), ("medium", 9_500, ["cash", "wire"]), ("large", 50_000, ["wire"])]
+    for document_id, amount, tags in documents:
+        loader.put_document(document_id, "deposit", {"case_id": "merge", "amount": amount, "tags": tags})
+    try:
+        options = {"filter": {"site": ["site-00"], "case_id": "merge"} | shared_filter, "timeout_ms": 10_000}
+        found = TenbridgeRetriever(client=client, search_kwargs=options).invoke("deposit", filter=call_filter)
+        (result,) = client.search_batch([{"query": "deposit", "filter": call_filter}], **options)
+    finally:
+        loader.delete_cases(["merge"])
+    assert {each.metadata["id"] for each in found} == {hit.id for hit in result.response.hits} == expected_ids
+    assert found[0].metadata["coverage"]["site_count"] == result.response.coverage.site_count == 1
+
+
+@pytest.mark.parametrize(
+    ("shared_filter", "call_filter", "message"),
+    [
+        ({"site": ["site-00"]}, {"site": "site-01"}, "no site in common"),
+        ({"site": ["site-00"]}, {"site": None}, "expected a site name"),
+        ({"metadata.site": "a"}, {"metadata.site": "b"}, "combine them"),
+        ({"kind": "a", "metadata.kind": "b"}, {"kind": "c"}, "combine them"),
+        ({"kind": "a"}, {"kind": "b", "metadata.kind": "c"}, "combine them"),
+    ],
+)
+def test_conditions_that_cannot_both_apply_are_refused(cluster, shared_filter, call_filter, message):
+    with pytest.raises(InvalidRequestError, match=message):
+        cluster.create_client().search_batch([{"query": "loan", "filter": call_filter}], filter=shared_filter)
+
+
 def test_term_with_an_operator_is_never_an_empty_result(cluster):
     retriever = TenbridgeRetriever(client=cluster.create_client())
     with pytest.raises(InvalidRequestError, match="A term has no operators"):

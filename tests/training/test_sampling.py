@@ -4,6 +4,7 @@ from unittest.mock import AsyncMock, MagicMock
 
 from tenbridge.node.builds.samples import PAGE_SIZE, SiteSampler
 from tenbridge.protocol.documents import StoredPair
+from tenbridge.protocol.policy import SharingRules, SitePolicy
 from tenbridge.protocol.site import PairsRequest
 
 
@@ -15,7 +16,8 @@ def test_pairs_of_private_documents_do_not_lengthen_an_event_loop_turn():
     store = replica.state.store
     store.scan_pairs = lambda start_key: (item for item in pairs if item[0] >= start_key)
     store.find_row.side_effect = lambda document_id: document_id
-    store.shared_rows.is_live = lambda row: row == 999
+    replica.shared_rows.is_live = lambda row: row == 999
+    shards.policy, replica.state.control.sharing = SitePolicy(), SharingRules()
     sampler = SiteSampler(MagicMock(), shards, AsyncMock(), AsyncMock())
     sampled_pairs, next_key = [], b""
     while next_key is not None:

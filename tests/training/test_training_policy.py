@@ -2,13 +2,18 @@
 
 import asyncio
 import json
+from contextlib import closing
+from itertools import product
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, MagicMock
 
+from tenbridge.config import NodeConfig
 from tenbridge.node.builds.training_policy import TrainingPolicy
 from tenbridge.protocol.data_loss import DataLoss
 from tenbridge.protocol.policy import TrainingSettings
+from tenbridge.protocol.site import SAMPLE_PAIRS, SAMPLE_TEXTS, PairsRequest, TextsRequest
 from tenbridge.storage.shard_state import ShardState
+from tests.process.support import create_network
 from tests.security.support import get_config_path
 from tests.storage.support import apply_command
 from tests.support.commands import run_command, run_json_command
@@ -84,3 +89,25 @@ def test_training_needs_one_report_of_every_node_and_an_open_site(tmp_path):
     assert read_settings(a=default) == strict
     state.control.access.close_site(DataLoss("reason"), 0)
     assert not read_settings(a=default, b=strict).train
+
+
+def test_document_that_any_share_filter_hides_is_not_sampled(start_cluster):
+    cluster = start_cluster(settings=SETTINGS, sites=2, shards=1, replicas=1, nodes_per_site=1)
+    loader, admin = cluster.create_client(role="loader"), cluster.create_client(role="admin")
+    for risk, country in product(("high", "low"), ("DE", "IT")):
+        loader.put_document(text := f"{risk} {country}", text, {"risk": risk, "country": country})
+        loader.put_training_pairs([{"query": "query", "document_id": text}])
+
+    async def sample_texts():
+        with closing(create_network(cluster, "site-00-node-0", NodeConfig)) as network:
+            site = network.get_site("site-00")
+            reply = await site.call_any(SAMPLE_PAIRS, PairsRequest(0, b"", b"\xff" * 33, 10), 30)
+            texts = await site.call_any(SAMPLE_TEXTS, TextsRequest(0, 0, 10, 0), 30)
+        assert sorted(texts) == sorted(text for _, text in reply.pairs)
+        return sorted(texts)
+
+    assert len(asyncio.run(sample_texts())) == 4
+    admin.change_policy(share_filters={"site-01": {"risk": "high"}})
+    assert asyncio.run(sample_texts()) == ["high DE", "high IT"]
+    admin.change_policy(share_filters={"site-01": {"risk": "high"}, "*": {"country": "IT"}})
+    assert asyncio.run(sample_texts()) == ["high IT"]

@@ -33,6 +33,7 @@ from tenbridge.client.batching import (
 )
 from tenbridge.client.body_limits import is_body_too_large, send_in_parts
 from tenbridge.client.drivers import AsyncDriver, SyncDriver, create_async_method, create_sync_method
+from tenbridge.client.filters import merge_filters
 from tenbridge.client.pacing import BatchPacer
 from tenbridge.client.search_retries import DEFAULT_SEARCH_TIMEOUT_MS, SearchRepeater
 from tenbridge.client.session import Call, Operation, Session, create_write
@@ -166,7 +167,7 @@ def merge_search_options(shared: Mapping[str, Any], own: Mapping[str, Any]) -> d
     """`own` overrides `shared`, but adds to its terms and filter, which may keep a query from sites."""
     options = {**shared, **own}
     if shared.get("filter"):
-        options["filter"] = {**shared["filter"], **(own.get("filter") or {})}
+        options["filter"] = merge_filters(shared["filter"], own.get("filter") or {})
     for name in ("terms", "exclude_terms"):
         if isinstance(shared.get(name), Iterator):
             raise InvalidRequestError(

@@ -38,6 +38,7 @@ from tenbridge.storage.models import REPAIR_INTERVAL_S, SERVED_VERIFICATION_INTE
 SCHEDULE_CHECK_INTERVAL_S = 0.25
 CLOCK_SAVE_INTERVAL_S = 5.0
 UNKNOWN_ROUND_INTERVAL_S = 1.0
+ENDED_ROUND_INTERVAL_S = 2.0
 CLEANUP_INTERVAL_S = 600.0
 MAX_PENDING_COMMANDS = 16
 
@@ -78,6 +79,9 @@ class Leader:
         self._tasks.run_periodically(self._save_clock, CLOCK_SAVE_INTERVAL_S, "save the clock")
         self._tasks.run_periodically(
             self.rounds.fail_unknown_rounds, UNKNOWN_ROUND_INTERVAL_S, "fail unknown rounds"
+        )
+        self._tasks.run_periodically(
+            self.rounds.announce_ended_round, ENDED_ROUND_INTERVAL_S, "announce the ended round"
         )
 
     async def confirm_leadership(self) -> None:

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from collections.abc import Callable, Mapping
+from contextlib import suppress
 from functools import partial
 
 from msgspec.structs import replace
@@ -15,6 +16,7 @@ from tenbridge.coordinator.weights import retry_while_unavailable
 from tenbridge.coordinator.witnesses import Witnesses
 from tenbridge.errors import ConflictError, TenbridgeError
 from tenbridge.protocol.coordinator_api import RoundInfo
+from tenbridge.protocol.training import END_ROUND, EndRoundRequest
 from tenbridge.protocol.versions import Manifest, ModelReference, Signed
 from tenbridge.rollout.signing import sign_message
 from tenbridge.rollout.state import SiteReport, select_newest_model
@@ -22,9 +24,11 @@ from tenbridge.service import TaskSet
 from tenbridge.training.coordinator_round import MAX_REPLY_TIMEOUT_S, CoordinatorRound
 from tenbridge.training.quorum import QuorumPolicy
 from tenbridge.training.release_gate import RoundPlan, find_origin, plan_round
+from tenbridge.transport.network import Peer
 
 logger = logging.getLogger(__name__)
 
+END_ROUND_TIMEOUT_S = 5.0
 # The rest of `round_timeout_s` is left for storing the model at the sites.
 TRAINING_TIME_SHARE = 0.9
 
@@ -198,6 +202,8 @@ class RoundScheduler:
         self._on_round_end = on_round_end
         self._latest: tuple[Round, asyncio.Task[None]] | None = None
         self._is_latest_preemptible = False
+        # By node, the last round whose end it has acknowledged.
+        self._announced_rounds: dict[str, int] = {}
         settings = context.consortium.settings
         self._first_load = FirstLoadTrigger(
             settings.first_round_document_count,
@@ -262,6 +268,20 @@ class RoundScheduler:
         for info in [info for info in self._history.rounds.values() if info.state == "unknown"]:
             await self._witnesses.store_abandoned_at_quorum()
             await self._history.commit(rounds=[replace(info, state="failed")])
+
+    async def announce_ended_round(self) -> None:
+        """Make each node delete its sample, also if it missed the round's end or another leader ran it."""
+        number = max(self._history.rounds, default=0) - (self.get_running_round() is not None)
+
+        async def call_node(peer: Peer) -> None:
+            with suppress(TenbridgeError):
+                await peer.call(END_ROUND, EndRoundRequest(number), END_ROUND_TIMEOUT_S)
+                self._announced_rounds[peer.name] = number
+
+        peers = [peer for site in self._context.sites for peer in self._context.network.get_site(site).peers]
+        await asyncio.gather(
+            *(call_node(each) for each in peers if self._announced_rounds.get(each.name, 0) < number)
+        )
 
     async def cancel_round(self, reason: str) -> None:
         """Return once no round is running."""

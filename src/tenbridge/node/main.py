@@ -167,7 +167,7 @@ async def _run_services(
     SearchService(network, consortium, shards, control, policy, audit, budget)
     ForeignAccessService(network, audit)
     ShardAccessService(network, shards, loss_guard)
-    WatchRegistry(network, shards)
+    WatchRegistry(network, shards, tasks)
     WatchScanService(network, shards, policy, audit)
     monitor = ProcessMonitor(directory, level_file, network, reloader, audit)
     network.register(READ_AUDIT, lambda _, query: audit.read_chunk(query))

@@ -161,6 +161,17 @@ class WatchStore:
             if value
         ]
 
+    def create_expiry_command(self, time: float) -> UpdateLaneCommand | None:
+        """Return a command that removes the oldest events, or None unless they have expired at `time`.
+
+        Its progress precedes that of every lane, so it has no other effect.
+        """
+        if all(event.detected_at >= time - EVENT_RETENTION_S for _, event in self.list_events(None, 0, 1)):
+            return None
+        return UpdateLaneCommand(
+            LaneUpdate(self.session_id, LaneProgress(Lane("", False), next_number=-1)), time
+        )
+
     def apply_command(self, command: WatchCommand, term: int) -> int | TenbridgeError | None:
         """Adding a watch yields its number."""
         result: int | TenbridgeError | None = None

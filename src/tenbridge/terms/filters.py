@@ -18,6 +18,7 @@ from tenbridge.limits import (
     MAX_TERM_WORDS,
 )
 from tenbridge.protocol.api import SearchRequest
+from tenbridge.protocol.filter_keys import METADATA_PREFIX, SITE_KEY, parse_site_condition
 from tenbridge.protocol.search import Selection
 from tenbridge.storage.cases import CASE_FIELD
 from tenbridge.terms.conditions import (
@@ -37,9 +38,6 @@ from tenbridge.terms.text import (
     hash_possible_term,
     hash_term,
 )
-
-SITE_KEY = "site"
-METADATA_PREFIX = "metadata."
 
 _BOUND_OPERATORS = ("gt", "gte", "lt", "lte")
 # A bound sends every site one key range per three digits.
@@ -120,16 +118,7 @@ def read_site_filter(request: SearchRequest) -> frozenset[str] | None:
     """Return the sites to search, or None for all."""
     if not request.filter or SITE_KEY not in request.filter:
         return None
-    condition = request.filter[SITE_KEY]
-    has_operator = isinstance(condition, dict) and len(condition) == 1
-    names = condition.get("in", condition.get("eq")) if has_operator else condition
-    names = [names] if isinstance(names, str) else names
-    if not isinstance(names, list) or not names or not all(isinstance(name, str) for name in names):
-        raise InvalidRequestError(
-            f"filter.site={reprlib.repr(condition)}: expected a site name or a list of them; "
-            f"the metadata field is {METADATA_PREFIX}{SITE_KEY}"
-        )
-    return frozenset(names)
+    return parse_site_condition(request.filter[SITE_KEY])
 
 
 def parse_scalar(text: str) -> Scalar:

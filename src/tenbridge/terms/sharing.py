@@ -13,9 +13,10 @@ from tenbridge.errors import InvalidRequestError, LimitExceededError
 from tenbridge.index.bitmaps import Bitmap, count_set_bits
 from tenbridge.protocol.admin_api import ShareFilters, encode_share_filters
 from tenbridge.protocol.documents import Document
+from tenbridge.protocol.filter_keys import METADATA_PREFIX, SITE_KEY
 from tenbridge.protocol.policy import ShareFilter
 from tenbridge.storage.rows import RowSnapshot, set_bit_range
-from tenbridge.terms.filters import METADATA_PREFIX, SITE_KEY, encode_filter
+from tenbridge.terms.filters import encode_filter
 from tenbridge.terms.segment import PendingRows, Segment
 from tenbridge.terms.shard_terms import Part, TermView
 

@@ -63,6 +63,31 @@ def hold_erasure_pass():
     Eraser.run_pass = run_held_pass
 
 
+def hold_word_selection():
+    """A node takes the sample of a round, and never finishes that step."""
+    import asyncio
+
+    from tenbridge.node.builds.training import TrainingService
+
+    write_sample = TrainingService._write_sample
+
+    async def write_sample_and_wait(self, active):
+        await write_sample(self, active)
+        await asyncio.Event().wait()
+
+    TrainingService._write_sample = write_sample_and_wait
+
+
+def backdate_watch_events():
+    """Events are dated 100 days back, and expire only after a restart without this patch."""
+    from tenbridge.node.watches import registry
+    from tenbridge.storage import watches
+
+    watches.EVENT_RETENTION_S += 100 * 86_400
+    command_type = registry.UpdateLaneCommand
+    registry.UpdateLaneCommand = lambda update, now: command_type(update, now - 100 * 86_400)
+
+
 def shorten_catch_up():
     """A leader retains its log for a silent follower for one second only."""
     from tenbridge.replication.settings import Timing

@@ -12,6 +12,7 @@ from tenbridge.gateway.search.outcome import Outcome
 from tenbridge.gateway.search.paging import Page
 from tenbridge.protocol.api import Ranking, SearchRequest
 from tenbridge.protocol.audit import QueryOrigin
+from tenbridge.protocol.filter_keys import SITE_KEY
 from tenbridge.protocol.search import (
     MAX_SHORT_IDENTIFIERS,
     MAX_SHORT_K,
@@ -20,7 +21,7 @@ from tenbridge.protocol.search import (
     Selection,
     count_identifiers,
 )
-from tenbridge.terms.filters import SITE_KEY, create_selection, read_site_filter
+from tenbridge.terms.filters import create_selection, read_site_filter
 from tenbridge.terms.text import find_identifiers
 
 DEFAULT_TIMEOUT_MS = 1_000

@@ -8,13 +8,16 @@ from itertools import islice
 import numpy as np
 
 from tenbridge.background_budget import TaskPacer
+from tenbridge.errors import UnavailableError
 from tenbridge.index.bitmaps import get_bits
 from tenbridge.node.state.data_loss import DataLossGuard
 from tenbridge.node.state.shards import LocalShards, ShardReplica
+from tenbridge.node.state.sharing import require_current_rules
 from tenbridge.protocol.documents import StoredPair
 from tenbridge.protocol.method import Identity
 from tenbridge.protocol.site import SAMPLE_PAIRS, SAMPLE_TEXTS, PairsReply, PairsRequest, TextsRequest
 from tenbridge.storage.rows import RowSnapshot
+from tenbridge.terms.sharing import select_shared_rows
 from tenbridge.training.samples import MAX_TEXT_CHARACTERS, Pair
 from tenbridge.transport.network import Network
 
@@ -116,10 +119,21 @@ class SiteSampler:
                 queries.append(" ".join(words[start : start + length]))
         return queries
 
-    async def _read_pair_page(self, caller: Identity, request: PairsRequest) -> PairsReply:
-        replica = self._shards.get_replica(request.shard)
+    async def _select_training_rows(self, replica: ShardReplica) -> RowSnapshot:
+        """Every member gets the model, so a row must pass every member's share filter."""
         await replica.log.confirm_read()
         await self._loss_guard.require_open_site(replica)
+        require_current_rules(self._shards, replica)
+        share_filters = replica.state.control.sharing.share_filters.values()
+        if not (share_filter := tuple(sorted({text for each in share_filters for text in each}))):
+            return replica.shared_rows
+        if not (view := replica.terms.get_view()).is_searchable:
+            raise UnavailableError(f"this replica of shard={replica.shard} is building its term index")
+        return await asyncio.to_thread(select_shared_rows, replica.shared_rows, view, share_filter)
+
+    async def _read_pair_page(self, caller: Identity, request: PairsRequest) -> PairsReply:
+        replica = self._shards.get_replica(request.shard)
+        training_rows = await self._select_training_rows(replica)
         store = replica.state.store
         stored_pairs: list[StoredPair] = []
         rows: list[int] = []
@@ -130,7 +144,7 @@ class SiteSampler:
             if len(rows) == request.limit or scanned_count == PAGE_SIZE:
                 next_key = key
                 break
-            if (row := store.find_row(pair.document_id)) is not None and store.shared_rows.is_live(row):
+            if (row := store.find_row(pair.document_id)) is not None and training_rows.is_live(row):
                 stored_pairs.append(pair)
                 rows.append(row)
         reply = PairsReply([], next_key, [])
@@ -140,12 +154,13 @@ class SiteSampler:
 
     async def _read_text_page(self, caller: Identity, request: TextsRequest) -> list[str]:
         replica = self._shards.get_replica(request.shard)
-        await replica.log.confirm_read()
-        await self._loss_guard.require_open_site(replica)
+        training_rows = await self._select_training_rows(replica)
         sample_key, rows = self._text_samples.get(request.shard, (None, []))
         if sample_key != (request.seed, request.limit):
             generator = np.random.default_rng(request.seed)
-            rows = await asyncio.to_thread(_sample_live_rows, replica.shared_rows, request.limit, generator)
+            rows = await asyncio.to_thread(_sample_live_rows, training_rows, request.limit, generator)
             self._text_samples[request.shard] = ((request.seed, request.limit), rows)
         page_rows = rows[request.page * PAGE_SIZE :][:PAGE_SIZE]
-        return await _read_texts(replica, [row for row in page_rows if replica.rows.is_live(row)])
+        return await _read_texts(
+            replica, [row for row in page_rows if training_rows.is_live(row) and replica.rows.is_live(row)]
+        )

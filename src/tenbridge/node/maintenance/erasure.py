@@ -5,6 +5,7 @@ import contextlib
 import logging
 import math
 import time
+from collections.abc import Collection
 from dataclasses import dataclass
 from itertools import compress
 from pathlib import Path
@@ -92,8 +93,7 @@ class ErasureService:
         self._request_time = -math.inf
         self._wake_event = asyncio.Event()
         # A site's nodes start their passes at different times, so that hedges find an undisturbed replica.
-        self._site = network.get_site(network.identity.site)
-        names = [peer.name for peer in self._site.peers]
+        names = [peer.name for peer in network.get_site(network.identity.site).peers]
         names = list(dict.fromkeys([*names, self._name]))
         self._state = self._load_state(
             time.time() - self._interval_s / 2 * names.index(self._name) / len(names)
@@ -134,18 +134,17 @@ class ErasureService:
         for shard, replica in self._shards.replicas.items():
             if (mark := state.marks.get(shard)) is not None and not mark.covers_database(replica):
                 state.marks[shard] = msgspec.structs.replace(mark, database="")
-            elif mark is None and self._site.placement.revision and not replica.state.applied_index:
-                # The shard moves here. Its copy's dead rows must not get a second interval.
+            elif mark is None and not replica.state.applied_index:
+                # The dead rows that the replica copies from its peers must not get a second interval.
                 state.marks[shard] = ErasureMark(
                     replica.state.directory.current_path.name, 0, covers_ids=True
                 )
-        with contextlib.suppress(OSError):
-            write_atomically(self._path, msgspec.json.encode(state))
+        self._try_saving_state(state)
         return state
 
     async def _read_scope(self, caller: Identity, request: Empty) -> ErasureScope:
         started_at = time.time()
-        if await self._confirm_logs() != self._shards.replicas.keys():
+        if await self._confirm_logs(self._shards.replicas) != self._shards.replicas.keys():
             raise UnavailableError(CONFIRMATION_STEP)
         return self._create_removal(started_at)
 
@@ -177,6 +176,7 @@ class ErasureService:
 
     async def _run_due_pass(self) -> None:
         """A request is answered only by a pass that began after it arrived."""
+        await self._check_filled_replicas()
         started_at = time.time()
         waiting = [erasure for erasure in self._erasures.values() if not erasure.receipt.done()]
         is_scheduled = not 0 <= started_at - self._state.scheduled_at < self._interval_s
@@ -191,7 +191,10 @@ class ErasureService:
         self._eraser.is_urgent = bool(waiting)
         self._eraser.backup_deadline = read_clock() + self._interval_s / 2
         self._eraser.step = CONFIRMATION_STEP
-        confirmed_shards, partial_removal = await self._confirm_logs(), self._state.partial_removal
+        confirmed_shards, partial_removal = (
+            await self._confirm_logs(self._shards.replicas),
+            self._state.partial_removal,
+        )
         is_confirmed, is_covered = confirmed_shards == self._shards.replicas.keys(), False
         # A pass for a replaced database alone is due earlier than its outdated pairs are.
         if is_confirmed and (waiting or is_scheduled or is_incomplete):
@@ -229,6 +232,23 @@ class ErasureService:
         for erasure in waiting:
             erasure.receipt.set_result(NodeReceipt(self._name, started_at, time.time(), replicas))
 
+    async def _check_filled_replicas(self) -> None:
+        """Make a pass due for each replica that was empty, and has copied dead rows or their log entries."""
+        marks = dict(self._state.marks)
+        shards = [shard for shard, mark in marks.items() if mark.database and not mark.log_index]
+        for shard in await self._confirm_logs(shards):
+            if self._shards.replicas[shard].state.store.has_removals(0):
+                marks[shard] = msgspec.structs.replace(marks[shard], database="")
+            else:
+                del marks[shard]
+        if marks != self._state.marks:
+            self._state.marks = marks
+            await asyncio.to_thread(self._try_saving_state, self._state)
+
+    def _try_saving_state(self, state: _ErasureState) -> None:
+        with contextlib.suppress(OSError):
+            write_atomically(self._path, msgspec.json.encode(state))
+
     def _create_removal(self, started_at: float) -> ErasureScope:
         replicas = self._shards.replicas
         return ErasureScope(started_at, {shard: each.state.applied_index for shard, each in replicas.items()})
@@ -251,8 +271,8 @@ class ErasureService:
             return False
         return True
 
-    async def _confirm_logs(self) -> set[int]:
-        """Return the shards whose replicas have applied all that was acknowledged before this call.
+    async def _confirm_logs(self, shards: Collection[int]) -> set[int]:
+        """Return the `shards` whose replicas have applied all that was acknowledged before this call.
 
         A quarantined database is removed once its replica has caught up, so it counts as not confirmed.
         """
@@ -263,8 +283,8 @@ class ErasureService:
                 return not replica.state.directory.has_quarantined_database
             return False
 
-        replicas = self._shards.replicas
-        return set(compress(replicas, await asyncio.gather(*map(confirm_log, replicas.values()))))
+        replicas = [self._shards.replicas[shard] for shard in shards]
+        return set(compress(shards, await asyncio.gather(*map(confirm_log, replicas))))
 
 
 def _merge_scopes(erasures: list[_RequestedErasure]) -> ErasureScope:

@@ -1,12 +1,14 @@
-"""Removes what still refers to dead rows: outdated training pairs, and ids in access requests.
+"""Removes what still refers to dead rows: outdated training pairs, expired events and ids in access requests.
 
-Later commands and reads depend on both, so the removal is a log entry and all replicas agree.
+Later commands and reads depend on them, so the removal is a log entry and all replicas agree.
 """
 
 import asyncio
+import time
 from collections.abc import Mapping
 
 from tenbridge.node.state.shards import LocalShards
+from tenbridge.node.watches.expiry import expire_events
 from tenbridge.protocol.erasure import ERASE_REFERENCES, EraseReferencesReply, EraseReferencesRequest
 from tenbridge.protocol.method import Identity
 from tenbridge.storage.commands import EraseReferencesCommand
@@ -28,7 +30,8 @@ class ReferenceEraser:
         for shard, log_index in log_indexes.items():
             replica = self._shards.replicas[shard]
             has_pairs = await asyncio.to_thread(replica.state.store.has_outdated_pairs, log_index)
-            if has_pairs or replica.state.access_requests.list_erasable_requests():
+            has_expired_events = replica.state.watches.create_expiry_command(time.time()) is not None
+            if has_pairs or has_expired_events or replica.state.access_requests.list_erasable_requests():
                 start_key: bytes | None = b""
                 while start_key is not None:
                     request = EraseReferencesRequest(shard, log_index, start_key)
@@ -39,5 +42,7 @@ class ReferenceEraser:
     async def _commit_removal(
         self, caller: Identity, request: EraseReferencesRequest
     ) -> EraseReferencesReply:
+        replica = self._shards.get_replica(request.shard)
+        await expire_events(replica)
         command = EraseReferencesCommand(request.log_index, request.start_key)
-        return EraseReferencesReply(await self._shards.get_replica(request.shard).commit_command(command))
+        return EraseReferencesReply(await replica.commit_command(command))

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from tenbridge.clock import read_clock
 from tenbridge.errors import ConflictError, LimitExceededError
 from tenbridge.node.state.shards import LocalShards, ShardReplica
+from tenbridge.node.watches.expiry import expire_events
 from tenbridge.protocol import watches as methods
 from tenbridge.protocol.method import Empty, Identity
 from tenbridge.protocol.watch_api import OwnedEvent
@@ -28,6 +29,7 @@ from tenbridge.protocol.watches import (
     WatchPage,
     WatchPageQuery,
 )
+from tenbridge.service import TaskSet
 from tenbridge.storage.commands import (
     AcknowledgeEventsCommand,
     AddWatchCommand,
@@ -42,10 +44,11 @@ from tenbridge.transport.network import Network
 # Another gateway takes over from a poller that has been silent for this long.
 POLLER_TIMEOUT_S = 8.0
 WATCHES_PER_LIST_PAGE = 2_000
+EXPIRY_INTERVAL_S = 60.0
 
 
 class WatchRegistry:
-    def __init__(self, network: Network, shards: LocalShards) -> None:
+    def __init__(self, network: Network, shards: LocalShards, tasks: TaskSet) -> None:
         self._network = network
         self._shards = shards
         self._reports: dict[Lane, LaneReport] = {}
@@ -55,6 +58,7 @@ class WatchRegistry:
         if 0 in shards.replicas:
             # An idle poller may still wait at a former leader.
             shards.replicas[0].state.on_watch_change = self._notify_waiters
+            tasks.run_periodically(self._expire_events, EXPIRY_INTERVAL_S, "expire watch events")
         network.register(methods.ADD_WATCH, self._add_watch)
         network.register(methods.DELETE_WATCH, self._delete_watch)
         network.register(methods.LIST_WATCHES, self._list_watches)
@@ -131,8 +135,13 @@ class WatchRegistry:
 
     async def _list_events(self, caller: Identity, query: EventPageQuery) -> list[tuple[int, OwnedEvent]]:
         await self._confirm_state(caller)
+        await self._expire_events()
         sequence = self._store.header.delivered_sequence if query.owner is None else query.after_sequence
         return self._store.list_events(query.owner, sequence, query.limit)
+
+    async def _expire_events(self) -> None:
+        if self._replica.log.is_leader:
+            await expire_events(self._replica)
 
     async def _await_watch(self, caller: Identity, number: int) -> Empty:
         while self._store.header.next_number <= number:
