@@ -87,6 +87,17 @@ def test_private_write_has_time_to_wait_out_a_lease():
     assert asyncio.run(writer.put_documents(write)).acknowledged == 1
 
 
+def test_put_that_may_remove_chunks_has_time_to_wait_out_a_lease():
+    lease_duration_s = 25
+
+    async def call_leader(shard, method, request, timeout_s):
+        assert timeout_s > 2 * lease_duration_s
+        return PutReply(1)
+
+    writer = DocumentWriter(SimpleNamespace(entry=FakeSite.entry, call_leader=call_leader), lease_duration_s)
+    assert asyncio.run(writer.put_record(WriteRequest(b"", b"digest"), RecordPut([Document("a", "b")]))) == 1
+
+
 def test_cancellation_drops_unsent_entries():
     async def run():
         site = FakeSite()

@@ -34,9 +34,10 @@ def test_no_part_of_a_cancelled_put_is_applied(client, document_count, word_coun
 
 def test_cancelled_deletion_deletes_nothing(client):
     client.put_document("kept", "text", {"case_id": "K"})
-    send_after_cancellation(
-        client, "/v1/deletions", [{"ids": ["kept"], "case_ids": ["K"]}], "application/json"
-    )
+    with pytest.raises(ConflictError, match="cancelled"):
+        send_after_cancellation(
+            client, "/v1/deletions", [{"ids": ["kept"], "case_ids": ["K"]}], "application/json"
+        )
     assert read_texts(client, "kept") == ["text"]
 
 

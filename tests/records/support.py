@@ -26,3 +26,9 @@ def create_legacy_lines(row_id, word, chunk_count=5, **fields):
         {"id": f"{row_id}#{index + 1}" if index else row_id, "text": text, "is_chunk": index > 0, **fields}
         for index, text in enumerate(create_chunks(word, chunk_count))
     ]
+
+
+def create_caseless_lines(row_id, word, own_case_id, chunk_count=5):
+    """Return a legacy split row in its own case."""
+    lines = create_legacy_lines(row_id, word, chunk_count, metadata={"case_id": own_case_id}, source="row")
+    return [lines[0] | {"chunk_count": chunk_count}, *lines[1:]]

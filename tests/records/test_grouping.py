@@ -5,7 +5,7 @@ import pytest
 from tenbridge.limits import MAX_RECORD_CHUNKS
 from tenbridge.protocol.chunk_ids import get_record_id
 from tenbridge.terms.scan import MAX_READ_COUNT
-from tests.records.support import create_chunks, create_legacy_lines, find_hit_ids
+from tests.records.support import create_caseless_lines, create_chunks, find_hit_ids
 
 
 @pytest.fixture(params=["site-00", "site-01"])
@@ -16,7 +16,7 @@ def analyst(request, cluster):
 
 def test_records_and_cases_are_separate_groups(loader, analyst):
     loader.put_document("21", chunks=create_chunks("groupword", 30))
-    loader.put_documents(create_legacy_lines("22", "groupword", 30, metadata={"case_id": "22"}, source="row"))
+    loader.put_documents(create_caseless_lines("22", "groupword", "22", 30))
     for case_id in (21, 22):
         lines = [
             {"id": f"case{case_id}#{index}", "chunks": ["groupword"] * 10, "metadata": {"case_id": case_id}}

@@ -4,7 +4,7 @@ import pytest
 
 from tenbridge.errors import ConflictError
 from tests.process.support import Gateway
-from tests.records.support import create_legacy_lines, find_hit_ids
+from tests.records.support import create_caseless_lines, create_legacy_lines, find_hit_ids
 from tests.support.commands import run_command
 
 
@@ -43,7 +43,7 @@ def test_late_retry_deletes_no_later_chunk(cluster, loader, foreign_analyst):
 
 @pytest.mark.parametrize("own_case_id", ["7", "row:7"])
 def test_own_case_of_a_row_is_no_case(cluster, loader, foreign_analyst, own_case_id):
-    loader.put_documents(create_legacy_lines("7", "ownword", metadata={"case_id": own_case_id}, source="row"))
+    loader.put_documents(create_caseless_lines("7", "ownword", own_case_id))
     loader.put_document("note-7", "ownword", {"case_id": 7})
     assert [each.id for each in loader.list_case_documents(["7", "row:7"])] == ["note-7"]
     arguments = ("delete", "--case", 7, "--directory", cluster.directory)
@@ -71,7 +71,7 @@ def test_put_deletes_the_chunks_after_a_gap(loader, foreign_analyst):
 
 
 def test_delete_command_names_the_edited_chunk_of_a_caseless_row(cluster, loader, foreign_analyst):
-    loader.put_documents(create_legacy_lines("6", "editedword", metadata={"case_id": "6"}, source="row"))
+    loader.put_documents(create_caseless_lines("6", "editedword", "6"))
     loader.put_document("6#2", "editedword", {"case_id": "6"})
     loader.put_document("6#9", "editedword", {"case_id": "other"})
     arguments = ("delete", "--directory", cluster.directory, 6)

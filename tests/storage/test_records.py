@@ -189,7 +189,9 @@ def test_only_a_put_that_removes_a_chunk_needs_a_barrier(tmp_path):
 def test_own_case_of_a_legacy_row_counts_only_in_old_entries(tmp_path, command_type, stays):
     state = create_state(tmp_path)
     apply_command(state, create_put(b"1", [DocumentLine("a", "x", {"case_id": "a"})]))
-    apply_command(state, create_put(b"2", [DocumentLine("a", "y", {"case_id": "a"}, source="row")]))
+    apply_command(
+        state, create_put(b"2", [DocumentLine("a", "y", {"case_id": "a"}, source="row", chunk_count=2)])
+    )
     apply_command(state, command_type(b"3", [0], [b"a"], b"request", ["a"]))
     assert bool(read_documents(state)) == stays
 
@@ -218,3 +220,17 @@ def test_replaced_legacy_row_stays_linked_until_its_chunks_are_deleted(tmp_path)
     apply_command(state, UnlinkChunksCommand([hash_document_id(each.encode()) for each in ids]))
     assert list_linked_ids(state, create_put(b"3", lines)) == []
     assert list_linked_ids(state, DeleteRecordsCommand(b"4", [b"old", b"unknown"])) == [b"unknown"]
+
+
+def test_repetition_with_other_documents_is_not_acknowledged(tmp_path):
+    """Another release may have cut the same body into other entries."""
+    state = create_state(tmp_path)
+    lines = [DocumentLine("a", "x"), DocumentLine("b", "x"), DocumentLine("c", "x")]
+    assert apply_command(state, create_put(b"key", lines)) == 0
+    apply_command(state, DeleteRecordsCommand(b"delete", [b"b"]))
+    for _ in range(2):
+        for covered_lines in (lines, lines[1:]):
+            assert apply_command(state, create_put(b"key", covered_lines)) == 0
+        for line in (DocumentLine("d", "x"), DocumentLine("a", "y"), DocumentLine("a", "x", private=True)):
+            assert isinstance(apply_command(state, create_put(b"key", [*lines[1:], line])), ConflictError)
+        state.store.erase_ids([1])

@@ -30,6 +30,7 @@ MissingReason = Literal[
 Ranking = Literal["hybrid", "dense"]
 NameMatchKind = Literal["exact", "variant", "fuzzy"]
 Chunks = Annotated[list[str], Meta(min_length=1, max_length=MAX_RECORD_CHUNKS)]
+DOCUMENT_PATH_PREFIX = "/v1/documents/"
 CANCELLABLE_PATHS = ("/v1/documents", "/v1/training-pairs", "/v1/deletions")
 # What a search without `ranking` uses, unless the model version or the policy prevents it.
 DEFAULT_RANKING: Ranking = "hybrid"
@@ -332,8 +333,15 @@ class CaseDocumentsResponse(Struct, frozen=True):
     cursor: list[int | None] | None
 
 
+def is_cancellable_path(path: str) -> bool:
+    return path in CANCELLABLE_PATHS or path.startswith(DOCUMENT_PATH_PREFIX)
+
+
 class CancellationRequest(RequestBody, frozen=True):
-    """Identifies a POST whose outcome is unknown. `item_count` is at least the number of its lines or ids."""
+    """Identifies a write whose outcome is unknown. `item_count` is at least the number of its lines or ids.
+
+    `path` is percent-encoded, as in that request.
+    """
 
     idempotency_key: Annotated[str, Meta(min_length=1)]
     path: str
@@ -342,8 +350,8 @@ class CancellationRequest(RequestBody, frozen=True):
     item_count: Annotated[int, Meta(ge=0, le=MAX_CANCELLED_ITEMS)]
 
     def __post_init__(self) -> None:
-        if self.path not in CANCELLABLE_PATHS:
-            raise ValueError(f"path must be one of {', '.join(CANCELLABLE_PATHS)}")
+        if not is_cancellable_path(self.path):
+            raise ValueError(f"path must be one of {', '.join(CANCELLABLE_PATHS)}, {DOCUMENT_PATH_PREFIX}ID")
 
 
 class CancellationResponse(Struct, frozen=True):

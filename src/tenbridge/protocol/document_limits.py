@@ -13,7 +13,14 @@ from tenbridge.limits import (
     MAX_TEXT_BYTES,
 )
 from tenbridge.protocol.api import DocumentLine
-from tenbridge.protocol.chunk_ids import CHUNK_MARKER, get_record_chunk_id, get_record_id, is_chunk_id
+from tenbridge.protocol.chunk_ids import (
+    CHUNK_MARKER,
+    OWN_CASE_SOURCE,
+    get_parent_id,
+    get_record_chunk_id,
+    get_record_id,
+    is_chunk_id,
+)
 from tenbridge.protocol.documents import Document
 
 MAX_METADATA_DEPTH = 64
@@ -65,6 +72,8 @@ def create_record(line: DocumentLine) -> list[Document]:
         raise InvalidRequestError(f"if_revision={line.if_revision} contradicts if_exists=false")
     if line.metadata and line.private is None:
         _check_misplaced_flag(line.metadata)
+    if line.metadata and line.source == OWN_CASE_SOURCE:
+        _check_own_case(line, line.metadata.get("case_id"))
     if line.chunks is not None:
         return _create_chunks(line, line.chunks)
     if line.text is None:
@@ -90,6 +99,17 @@ def _check_misplaced_flag(metadata: dict[str, Any]) -> None:
                 f"metadata.{name}={value!r} does not make a document private; set private=true beside "
                 "metadata, or private=false to share the document"
             )
+
+
+def _check_own_case(line: DocumentLine, case_id: object) -> None:
+    """Case deletions and filters ignore this `case_id`, so it may only name a legacy split row itself."""
+    row_id = get_parent_id(line.id) if line.is_chunk else line.id
+    is_legacy_row = bool(line.is_chunk or line.chunk_count) and case_id in (row_id, f"row:{row_id}")
+    if case_id is not None and not is_legacy_row:
+        raise InvalidRequestError(
+            f"source={OWN_CASE_SOURCE!r} is reserved for legacy chunks without a case, and would exclude the "
+            f"record from case_id={case_id!r}; use another source"
+        )
 
 
 def _create_chunks(line: DocumentLine, texts: list[str]) -> list[Document]:

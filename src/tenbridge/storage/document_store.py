@@ -334,6 +334,11 @@ class DocumentStore:
             self._put_features(range(first_row, first_row + len(ids)), set(live_rows.values()), features)
         return first_row
 
+    def read_put_ids(self, first_row: int) -> list[bytes]:
+        """Return the ids of the put that starts at `first_row`. An erased id is empty."""
+        encoded_ids = self.read_entry(_IDS + _pack_number(first_row))
+        return msgspec.msgpack.decode(encoded_ids) if encoded_ids else []
+
     def retain_record(self, row: int) -> None:
         """Keep the record of `row`, which this entry removes, for `read_stored_records`."""
         self._retained_rows.add(row)

@@ -8,6 +8,7 @@ import msgspec
 
 from tenbridge.limits import MAX_RECORD_CHUNKS
 from tenbridge.protocol.chunk_ids import get_record_chunk_id, get_record_id
+from tenbridge.protocol.documents import decode_document
 from tenbridge.storage.chunk_links import add_record_rows, link_replaced_records
 from tenbridge.storage.commands import DeleteRecordsCommand, PutRecordsCommand
 from tenbridge.storage.document_store import DocumentStore
@@ -69,6 +70,28 @@ def list_whole_records(store: DocumentStore, document_ids: Iterable[bytes]) -> l
     """Return the ids of the records that `document_ids` belong to, and of all their live chunks."""
     chunk_counts = dict.fromkeys(_count_chunks(document_ids), 1)
     return [*map(str.encode, chunk_counts), *_list_chunk_ids(store, chunk_counts)]
+
+
+def is_covered_by_put(store: DocumentStore, command: PutRecordsCommand, first_row: int) -> bool:
+    """Return whether the put at `first_row`, which has the key of `command`, has saved all its documents.
+
+    Two releases that reject different lines cut one body into different entries, under the same keys.
+    Erasures make the result differ between replicas, so it must not decide a change of state.
+    """
+    saved_ids = store.read_put_ids(first_row)
+    rows = {document_id: row for row, document_id in enumerate(saved_ids, first_row)}
+    indexes = [index for index, document_id in enumerate(command.ids) if document_id in rows]
+    if len(command.ids) - len(indexes) > saved_ids.count(b""):
+        return False
+    absent_flag_indexes = set(command.absent_flag_indexes)
+    saved_records = store.read_live_records([rows[command.ids[index]] for index in indexes])
+    for index, saved_record in zip(indexes, saved_records, strict=True):
+        if saved_record is not None and saved_record != command.records[index]:
+            saved, sent = decode_document(saved_record), decode_document(command.records[index])
+            has_other_flag = index not in absent_flag_indexes and saved.private != sent.private
+            if has_other_flag or (saved.text, saved.metadata) != (sent.text, sent.metadata):
+                return False
+    return True
 
 
 def read_effects(store: DocumentStore, key_epoch: int, key: bytes) -> RecordEffects:

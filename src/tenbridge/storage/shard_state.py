@@ -80,7 +80,13 @@ from tenbridge.storage.legacy_restore.marks import mark_deleted_documents
 from tenbridge.storage.legacy_restore.replay import MergeCommand, replay_backup_policy, replay_merge_command
 from tenbridge.storage.private_flags import resolve_private_flags
 from tenbridge.storage.put_history import record_put
-from tenbridge.storage.records import admit_command, list_whole_records, prepare_deletion, prepare_put
+from tenbridge.storage.records import (
+    admit_command,
+    is_covered_by_put,
+    list_whole_records,
+    prepare_deletion,
+    prepare_put,
+)
 from tenbridge.storage.row_table import RowTable
 from tenbridge.storage.shard_recovery import ShardRecovery
 from tenbridge.storage.term_history import TermHistory
@@ -347,11 +353,7 @@ class ShardState:
 
     def _apply_once(self, command: KeyedCommand | AdminCommand) -> object:
         if (earlier := self.store.read_result(self.control.key_epoch, command.key)) is not None:
-            if earlier[0] == _RESTORED_RESULT:
-                return self._answer_restored_key(command)
-            if self.is_key_expired(command.key) and not self._is_result_current(command, earlier[0]):
-                return create_expired_key_error()
-            return earlier[0]
+            return self._answer_repetition(command, earlier[0])
         result: int | list[int] | bytes | None = None
         surplus_ids: list[bytes] | None = []
         if isinstance(command, _RecordsCommand):
@@ -411,6 +413,23 @@ class ShardState:
         else:
             result = self.store.add_pairs(command.pairs, command.is_relevant)
         self.store.write_result(self.control.key_epoch, command.key, result)
+        return result
+
+    def _answer_repetition(self, command: KeyedCommand | AdminCommand, result: Any) -> object:
+        """`result` is stored under the command's key. A repetition changes nothing."""
+        if result == _RESTORED_RESULT:
+            return self._answer_restored_key(command)
+        if self.is_key_expired(command.key) and not self._is_result_current(command, result):
+            return create_expired_key_error()
+        if (
+            isinstance(command, PutRecordsCommand)
+            and result is not None
+            and not is_covered_by_put(self.store, command, result)
+        ):
+            return ConflictError(
+                "another release has saved a part of this request under the same Idempotency-Key, and "
+                "rejects other lines; send a new key to save the rest"
+            )
         return result
 
     def _answer_restored_key(self, command: KeyedCommand | AdminCommand) -> object:

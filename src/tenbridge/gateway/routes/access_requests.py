@@ -19,6 +19,7 @@ from tenbridge.errors import InvalidRequestError, PermissionDeniedError, Tenbrid
 from tenbridge.gateway.parsing import MAX_LINE_BYTES
 from tenbridge.gateway.search.versions import VersionTracker
 from tenbridge.gateway.writes.bodies import MAX_SMALL_BODY_BYTES, WriteAdmission
+from tenbridge.gateway.writes.calls import commit_request
 from tenbridge.limits import MAX_TEXT_BYTES
 from tenbridge.protocol import access_requests as methods
 from tenbridge.protocol.access_api import (
@@ -260,8 +261,8 @@ class AccessRequestRoutes:
         )
 
         async def commit_decision() -> AccessRequest:
-            reply = await self._site.call_leader(
-                shard, methods.DECIDE_ACCESS_REQUEST, decision, CALL_TIMEOUT_S
+            reply = await commit_request(
+                self._site, shard, methods.DECIDE_ACCESS_REQUEST, decision, CALL_TIMEOUT_S
             )
             decided = msgspec.json.decode(reply, type=AccessRequest)
             kind = "access_declined" if approval is None else "access_approved"

@@ -14,6 +14,7 @@ from tenbridge.errors import ConflictError, restore_error
 from tenbridge.gateway.authentication import READ_TIMEOUT_S, NamedTokens
 from tenbridge.gateway.search.term_policy import PROPAGATION_DELAY_S
 from tenbridge.gateway.writes.bodies import WriteAdmission, WriteRequest
+from tenbridge.gateway.writes.calls import commit_request
 from tenbridge.protocol.admin_api import (
     PolicyChange,
     PolicyResponse,
@@ -166,8 +167,8 @@ class AdminRoutes:
     async def _spread_sharing_rules(self, policy: SitePolicy) -> None:
         await asyncio.gather(
             *(
-                self._site.call_leader(
-                    shard, ADOPT_SHARING_RULES, ShardPolicy(shard, policy), self._commit_timeout_s
+                commit_request(
+                    self._site, shard, ADOPT_SHARING_RULES, ShardPolicy(shard, policy), self._commit_timeout_s
                 )
                 for shard in range(self._site.entry.shard_count)
             )
@@ -177,7 +178,7 @@ class AdminRoutes:
         resize = decode_json((await self._read_write(request)).body, ResizeRequest)
         await self._record_change("resize", request, is_deferrable=False, change=msgspec.to_builtins(resize))
         return create_json_response(
-            await self._site.call_leader(0, RESIZE_SITE, resize, self._commit_timeout_s)
+            await commit_request(self._site, 0, RESIZE_SITE, resize, self._commit_timeout_s)
         )
 
     async def _list_tokens(self, request: web.Request) -> web.Response:
@@ -230,7 +231,7 @@ class AdminRoutes:
 
     async def _commit_action(self, write: WriteRequest, action: AdminAction) -> AdminOutcome:
         request = AdminRequest(write.derive_key(0, 0), action)
-        outcome = await self._site.call_leader(0, COMMIT_ADMIN_ACTION, request, self._commit_timeout_s)
+        outcome = await commit_request(self._site, 0, COMMIT_ADMIN_ACTION, request, self._commit_timeout_s)
         if outcome.refusal is not None:
             raise restore_error(*outcome.refusal, {})
         return outcome

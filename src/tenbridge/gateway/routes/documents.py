@@ -11,7 +11,7 @@ from tenbridge.gateway.parsing import decode_path_id, parse_document_body
 from tenbridge.gateway.routes.id_lists import parse_deletion
 from tenbridge.gateway.routes.listing import create_listing_route
 from tenbridge.gateway.routes.lookups import LookupRoutes
-from tenbridge.gateway.writes.bodies import Budget, WriteAdmission, WriteRequest
+from tenbridge.gateway.writes.bodies import Budget, WriteAdmission, WriteRequest, normalize_document_path
 from tenbridge.gateway.writes.writer import DocumentWriter
 from tenbridge.protocol.api import (
     BulkResponse,
@@ -122,8 +122,7 @@ class DocumentRoutes:
         request_media_type: str = JSON_MEDIA_TYPE,
     ) -> Route:
         async def handle_write(request: web.Request) -> web.Response:
-            # Two spellings of one id must lead to the same idempotency key.
-            key_path = f"/v1/documents/{_read_path_id(request)}" if path == _DOCUMENT_PATH else path
+            key_path = normalize_document_path(request.rel_url.raw_path) if path == _DOCUMENT_PATH else path
             async with self._admission.read_request(request, key_path) as write:
                 result = await apply_write(request, write)
             if isinstance(result, BulkResponse):

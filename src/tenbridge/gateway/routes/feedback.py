@@ -6,6 +6,7 @@ from tenbridge.audit.origins import SearchAuditor
 from tenbridge.errors import NotFoundError
 from tenbridge.gateway.parsing import check_query
 from tenbridge.gateway.writes.bodies import MAX_SMALL_BODY_BYTES, WriteAdmission
+from tenbridge.gateway.writes.calls import commit_request
 from tenbridge.protocol.document_limits import check_id
 from tenbridge.protocol.documents import ADD_FEEDBACK, FeedbackRequest, TrainingPair, compute_shard
 from tenbridge.protocol.feedback_api import Feedback, FeedbackResponse
@@ -52,7 +53,7 @@ class FeedbackRoute:
         feedback = FeedbackRequest(
             shard, write.derive_key(shard, 0), TrainingPair(body.query, body.id), body.relevant
         )
-        if (await self._site.call_leader(shard, ADD_FEEDBACK, feedback, CALL_TIMEOUT_S)).unknown_indexes:
+        if (await commit_request(self._site, shard, ADD_FEEDBACK, feedback, CALL_TIMEOUT_S)).unknown_indexes:
             raise NotFoundError(
                 f"id={body.id!r} names no document of this site; other sites' hits take no feedback"
             )

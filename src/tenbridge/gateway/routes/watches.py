@@ -14,6 +14,7 @@ from tenbridge.errors import InvalidRequestError
 from tenbridge.gateway.watches.queries import encode_query
 from tenbridge.gateway.watches.status import describe_watches
 from tenbridge.gateway.writes.bodies import WriteAdmission
+from tenbridge.gateway.writes.calls import commit_request
 from tenbridge.limits import MAX_ID_BYTES, MAX_QUERY_BYTES
 from tenbridge.protocol import watches as methods
 from tenbridge.protocol.document_limits import check_size
@@ -102,7 +103,7 @@ class WatchRoutes:
             request, watch_id=watch.watch_id, **self._auditor.describe_query(watch.origin, search.query)
         )
         watch = replace(watch, query_bytes=len(await asyncio.to_thread(encode_query, watch)))
-        page = await self._site.call_leader(0, methods.ADD_WATCH, watch, CALL_TIMEOUT_S)
+        page = await commit_request(self._site, 0, methods.ADD_WATCH, watch, CALL_TIMEOUT_S)
         return create_json_response(describe_watches(page, self._list_sites())[0], status=201)
 
     async def _list_watches(self, request: web.Request) -> web.Response:
@@ -119,7 +120,7 @@ class WatchRoutes:
         watch_id = request.match_info["watch_id"][:MAX_ID_BYTES].encode(errors="replace").decode()
         async with self._admission.read_request(request, "/v1/watches", MAX_BODY_BYTES) as write:
             deletion = WatchDeletionRequest(watch_id, get_token(request).name, write.digest)
-        await self._site.call_leader(0, methods.DELETE_WATCH, deletion, CALL_TIMEOUT_S)
+        await commit_request(self._site, 0, methods.DELETE_WATCH, deletion, CALL_TIMEOUT_S)
         return create_json_response(WatchDeletion(watch_id))
 
     async def _list_events(self, request: web.Request) -> web.Response:

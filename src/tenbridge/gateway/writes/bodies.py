@@ -4,7 +4,7 @@ import asyncio
 import hashlib
 import secrets
 from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass
 from typing import Protocol
 
@@ -12,7 +12,9 @@ import msgspec
 from aiohttp import web
 
 from tenbridge.errors import OverloadedError
+from tenbridge.gateway.parsing import decode_path_id
 from tenbridge.limits import MAX_BODY_BYTES
+from tenbridge.protocol.api import DOCUMENT_PATH_PREFIX, CancellationRequest
 from tenbridge.web.authorization import confirm_authorization
 from tenbridge.web.bodies import read_body
 
@@ -76,6 +78,30 @@ class WriteRequest:
 
 def hash_request(client_key: bytes, method: str, path: str, body_sha256: bytes) -> bytes:
     return hashlib.sha256(msgspec.msgpack.encode((client_key, method, path, body_sha256))).digest()
+
+
+def normalize_document_path(raw_path: str) -> str:
+    """Two spellings of one id must lead to the same idempotency key."""
+    return DOCUMENT_PATH_PREFIX + decode_path_id(raw_path.split("/", 3)[3])
+
+
+def list_cancelled_writes(cancellation: CancellationRequest) -> list[WriteRequest]:
+    """Return each request that `cancellation` may name, without its body.
+
+    HTTP strips a header's value, and leaves its encoding to the client: UTF-8 or ISO 8859-1.
+    """
+    key, path, methods = cancellation.idempotency_key.strip(" \t"), cancellation.path, ["POST"]
+    client_keys = {key.encode()}
+    with suppress(UnicodeEncodeError):
+        client_keys.add(key.encode("latin-1"))
+    if path.startswith(DOCUMENT_PATH_PREFIX):
+        path, methods = normalize_document_path(path), ["PUT", "DELETE"]
+    body_sha256 = bytes.fromhex(cancellation.body_sha256)
+    return [
+        WriteRequest(b"", hash_request(client_key, method, path, body_sha256))
+        for client_key in client_keys
+        for method in methods
+    ]
 
 
 class WriteAdmission:

@@ -1,15 +1,30 @@
 """Cuts a write request into log entries and sends them to the shards, in order and with backpressure."""
 
 import asyncio
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterable
 from dataclasses import dataclass, field
 from types import TracebackType
 from typing import Generic, Self, TypeVar
 
+from tenbridge.errors import TenbridgeError
 from tenbridge.limits import MAX_ENTRY_BYTES, MAX_ENTRY_ITEMS
 from tenbridge.protocol.documents import compute_shard
 
 ItemT = TypeVar("ItemT")
+ResultT = TypeVar("ResultT")
+
+
+def is_final_error(error: BaseException) -> bool:
+    """Return whether a client takes `error` for the request's outcome, and so does not repeat it."""
+    return isinstance(error, TenbridgeError) and not error.retryable
+
+
+async def gather_calls(calls: Iterable[Awaitable[ResultT]]) -> list[ResultT]:
+    """Wait for all `calls`. A final error is raised only if the outcome of every other call is known."""
+    results = await asyncio.gather(*calls, return_exceptions=True)
+    if errors := [each for each in results if isinstance(each, BaseException)]:
+        raise min(errors, key=is_final_error)
+    return [each for each in results if not isinstance(each, BaseException)]
 
 
 @dataclass(slots=True)
@@ -29,7 +44,8 @@ class WritePipeline(Generic[ItemT]):
     """An async context manager. Leaving it waits for every chunk; a failure or cancellation drops the unsent.
 
     A chunk is sent only after the earlier chunks that share an id with it are acknowledged. One failed chunk
-    fails the request, because it may still be applied later and so must not be overtaken.
+    fails the request, because it may still be applied later and so must not be overtaken. A final error
+    waits for the chunks in flight.
     """
 
     def __init__(
@@ -49,6 +65,10 @@ class WritePipeline(Generic[ItemT]):
         self._in_flight: list[dict[asyncio.Future[None], set[str]]] = [{} for _ in range(shard_count)]
         self._full_chunks: list[Chunk[ItemT]] = []
 
+    @property
+    def chunk_count(self) -> int:
+        return sum(chunk.number + bool(chunk.items) for chunk in self._open_chunks)
+
     async def __aenter__(self) -> Self:
         return self
 
@@ -59,12 +79,23 @@ class WritePipeline(Generic[ItemT]):
             if error is None:
                 self._full_chunks += [chunk for chunk in self._open_chunks if chunk.items]
                 await self.send_full_chunks()
-                await asyncio.gather(*(task for tasks in self._in_flight for task in tasks))
-        finally:
-            remaining = [task for tasks in self._in_flight for task in tasks]
-            for task in remaining:
+                await asyncio.gather(*self._list_tasks())
+        except BaseException as send_error:
+            await self._end_tasks(send_error)
+            raise
+        if error is not None:
+            await self._end_tasks(error)
+
+    def _list_tasks(self) -> list[asyncio.Future[None]]:
+        return [task for tasks in self._in_flight for task in tasks]
+
+    async def _end_tasks(self, error: BaseException) -> None:
+        if is_final_error(error):
+            await gather_calls(self._list_tasks())
+        else:
+            for task in self._list_tasks():
                 task.cancel()
-            await asyncio.gather(*remaining, return_exceptions=True)
+            await asyncio.gather(*self._list_tasks(), return_exceptions=True)
 
     def add_item(
         self, position: int, document_id: str, item: ItemT, size: int, shard: int | None = None

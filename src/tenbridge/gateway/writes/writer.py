@@ -1,24 +1,22 @@
 """Writes to the site's shards: single documents, NDJSON bodies and deletions."""
 
-import asyncio
 import codecs
 import hashlib
 import io
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
+from contextlib import asynccontextmanager, suppress
 from functools import partial
 from itertools import islice
 
 import msgspec
 from msgspec.structs import replace
 
-from tenbridge.clock import read_clock
 from tenbridge.errors import (
     ConflictError,
     InvalidRequestError,
     LimitExceededError,
     NotFoundError,
-    OverloadedError,
-    UnavailableError,
+    TenbridgeError,
 )
 from tenbridge.gateway.parsing import (
     SLICE_BYTES,
@@ -28,9 +26,10 @@ from tenbridge.gateway.parsing import (
     parse_document_line,
     parse_pair_line,
 )
-from tenbridge.gateway.writes.bodies import WriteRequest, hash_request
+from tenbridge.gateway.writes.bodies import WriteRequest, list_cancelled_writes
+from tenbridge.gateway.writes.calls import commit_request
 from tenbridge.gateway.writes.legacy_chunks import LegacyChunkCleanup, find_marked_chunk_ids
-from tenbridge.gateway.writes.pipeline import Chunk, ItemT, WritePipeline
+from tenbridge.gateway.writes.pipeline import Chunk, ItemT, WritePipeline, gather_calls, is_final_error
 from tenbridge.limits import (
     MAX_ENTRY_BYTES,
     MAX_ENTRY_DOCUMENTS,
@@ -51,12 +50,10 @@ from tenbridge.protocol.documents import (
     TrainingPair,
     compute_shard,
 )
-from tenbridge.protocol.method import Method, ReplyT, RequestT
 from tenbridge.transport.network import SiteClient
 
 WRITE_TIMEOUT_S = 10.0
 BULK_WRITE_TIMEOUT_S = 30.0
-OVERLOAD_RETRY_DELAY_S = 0.05
 MAX_CHUNKS_IN_FLIGHT = 4
 # A delete waits for a whole lease while a replica is down, so many must wait together.
 MAX_DELETE_CHUNKS_IN_FLIGHT = 64
@@ -66,14 +63,21 @@ CASE_CHUNK_NUMBER, CANCELLATION_NUMBER = -1, -2
 
 
 def _merge_records(puts: Iterable[RecordPut]) -> list[RecordPut]:
-    """Return each id's last record. Without a flag or condition, it keeps that of the previous one."""
+    """Return each id's last record, with the effect of applying its records one after the other.
+
+    The shard checks the first record's condition. A later record finds the id live, with a new revision.
+    """
     records: dict[str, RecordPut] = {}
     for put in puts:
         if previous := records.pop(put.chunks[0].id, None):
             chunks, condition = put
+            if condition is not None and condition is not True:
+                raise ConflictError(
+                    f"an earlier line has saved id={chunks[0].id!r}, against if_exists or if_revision"
+                )
             if chunks[0].private is None:
                 chunks = [replace(each, private=previous.chunks[0].private) for each in chunks]
-            put = RecordPut(chunks, previous.condition if condition is None else condition)
+            put = RecordPut(chunks, previous.condition)
         records[put.chunks[0].id] = put
     return list(records.values())
 
@@ -86,13 +90,21 @@ def _split_entry(key: bytes, items: list[ItemT]) -> list[tuple[bytes, list[ItemT
     ]
 
 
+async def _send_ids(pipeline: WritePipeline[str], ids: Iterable[str]) -> None:
+    async with pipeline:
+        for position, document_id in enumerate(ids, 1):
+            pipeline.add_item(position, document_id, document_id, MAX_ID_BYTES)
+            if position % SLICE_LINES == 0:
+                await pipeline.send_full_chunks()
+
+
 class DocumentWriter:
     """Every method is cancelled when its client disconnects, which drops the entries not sent yet."""
 
     def __init__(self, site: SiteClient, lease_duration_s: float) -> None:
         self._site = site
         self._shard_count = site.entry.shard_count
-        # A delete or a private put is acknowledged only after the lease of a silent replica has expired.
+        # A write that hides a document is acknowledged only after the lease of a silent replica has expired.
         self._barrier_timeout_s = 2 * lease_duration_s
         self._delete_timeout_s = WRITE_TIMEOUT_S + self._barrier_timeout_s
 
@@ -114,35 +126,31 @@ class DocumentWriter:
             await self._send_put(write, cleanup, chunk.shard, key, puts, BULK_WRITE_TIMEOUT_S)
             return []
 
-        try:
-            response = await self._load_lines(
-                write.body, parse_document_line, send_chunk, MAX_ENTRY_DOCUMENTS, lambda put: len(put.chunks)
-            )
-        except ConflictError:
-            # Other lines may be saved, and no retry follows a 409.
-            await cleanup.delete_chunks()
-            raise
-        await cleanup.delete_chunks()
-        return response
+        return await self._load_lines(
+            write, cleanup, parse_document_line, send_chunk, MAX_ENTRY_DOCUMENTS, lambda put: len(put.chunks)
+        )
 
     async def add_training_pairs(self, write: WriteRequest) -> BulkResponse:
         async def send_chunk(chunk: Chunk[TrainingPair]) -> list[LineError]:
             request = AddPairsRequest(chunk.shard, write.derive_key(chunk.shard, chunk.number), chunk.items)
-            reply = await self._call_leader(chunk.shard, ADD_TRAINING_PAIRS, request, BULK_WRITE_TIMEOUT_S)
+            reply = await commit_request(
+                self._site, chunk.shard, ADD_TRAINING_PAIRS, request, BULK_WRITE_TIMEOUT_S
+            )
             detail = "document_id names no document of this site"
             return [
                 LineError(chunk.positions[index], chunk.ids[index], NotFoundError.code, detail)
                 for index in reply.unknown_indexes
             ]
 
-        return await self._load_lines(write.body, parse_pair_line, send_chunk, MAX_ENTRY_ITEMS)
+        cleanup = self._create_cleanup(write)
+        return await self._load_lines(write, cleanup, parse_pair_line, send_chunk, MAX_ENTRY_ITEMS)
 
     async def delete_documents(self, write: WriteRequest, ids: Iterable[str]) -> None:
         cleanup = self._create_cleanup(write)
 
         async def send_entry(shard: int, key: bytes, entry_ids: list[str]) -> None:
             request = DeleteRequest(shard, key, entry_ids, write.derive_key(shard, CANCELLATION_NUMBER))
-            reply = await self._call_leader(shard, DELETE_DOCUMENTS, request, self._delete_timeout_s)
+            reply = await commit_request(self._site, shard, DELETE_DOCUMENTS, request, self._delete_timeout_s)
             cleanup.add_records({entry_ids[index]: 1 for index in reply.linked_indexes})
             for half in _split_entry(key, list(dict.fromkeys(entry_ids))) if reply.needs_split else ():
                 await send_entry(shard, *half)
@@ -150,8 +158,9 @@ class DocumentWriter:
         async def send_chunk(chunk: Chunk[str]) -> None:
             await send_entry(chunk.shard, write.derive_key(chunk.shard, chunk.number), chunk.items)
 
-        await self._send_ids(ids, send_chunk)
-        await cleanup.delete_chunks()
+        pipeline = WritePipeline(self._shard_count, send_chunk, MAX_DELETE_CHUNKS_IN_FLIGHT)
+        async with self._finish_write(write, cleanup, pipeline):
+            await _send_ids(pipeline, ids)
 
     async def delete_cases(
         self, write: WriteRequest, case_ids: list[str], except_ids: Iterable[str], *, dry_run: bool
@@ -161,61 +170,75 @@ class DocumentWriter:
             DeleteCasesRequest(shard, write.derive_key(shard, CASE_CHUNK_NUMBER), case_ids, [], dry_run)
             for shard in range(self._shard_count)
         ]
-        call_leader = partial(self._call_leader, timeout_s=BULK_WRITE_TIMEOUT_S)
+        call_leader = partial(commit_request, self._site, timeout_s=BULK_WRITE_TIMEOUT_S)
 
         async def add_slice(chunk: Chunk[str]) -> None:
             requests[chunk.shard].except_id_slices.append(msgspec.msgpack.encode(chunk.items))
 
+        async def add_ids(ids: list[str]) -> None:
+            await _send_ids(WritePipeline(self._shard_count, add_slice, MAX_DELETE_CHUNKS_IN_FLIGHT), ids)
+
         # The legacy chunks of an excepted record are in other shards, which do not receive its id.
         remaining_ids = iter(except_ids)
         while ids := list(islice(remaining_ids, MAX_LOOKUP_IDS)):
-            await self._send_ids(ids, add_slice)
-            await self._send_ids(await find_marked_chunk_ids(call_leader, self._shard_count, ids), add_slice)
+            await add_ids(ids)
+            await add_ids(await find_marked_chunk_ids(call_leader, self._shard_count, ids))
         timeout_s = BULK_WRITE_TIMEOUT_S + self._delete_timeout_s
-        calls = (self._call_leader(request.shard, DELETE_CASES, request, timeout_s) for request in requests)
-        document_count = 0
-        for result in await asyncio.gather(*calls, return_exceptions=True):
-            if isinstance(result, BaseException):
-                raise result
-            document_count += result
-        return document_count
+        calls = (
+            commit_request(self._site, request.shard, DELETE_CASES, request, timeout_s)
+            for request in requests
+        )
+        return sum(await gather_calls(calls))
 
     async def cancel_write(self, cancellation: CancellationRequest) -> None:
-        """Commit an empty deletion under every key that the write may have. A shard applies each key once."""
-        client_key, body_sha256 = (
-            cancellation.idempotency_key.encode(),
-            bytes.fromhex(cancellation.body_sha256),
-        )
-        write = WriteRequest(b"", hash_request(client_key, "POST", cancellation.path, body_sha256))
-        # Entries of records check the cancellation's key. Of pairs, a chunk that is full by size exceeds
-        # MAX_ENTRY_BYTES together with the next one.
-        chunk_count = (
-            1 + cancellation.item_count // MAX_ENTRY_ITEMS + 2 * cancellation.body_bytes // MAX_ENTRY_BYTES
-        )
-        slots = asyncio.Semaphore(MAX_DELETE_CHUNKS_IN_FLIGHT * self._shard_count)
+        numbers = [CASE_CHUNK_NUMBER] if cancellation.path == "/v1/deletions" else []
+        if cancellation.path == "/v1/training-pairs":
+            # These entries check no other key than their own. A chunk that is full by size exceeds
+            # MAX_ENTRY_BYTES together with the next one.
+            full_count = cancellation.item_count // MAX_ENTRY_ITEMS
+            numbers += range(1 + full_count + 2 * cancellation.body_bytes // MAX_ENTRY_BYTES)
+        for write in list_cancelled_writes(cancellation):
+            await self._cancel_entries(write, numbers)
 
-        async def cancel_chunk(shard: int, number: int) -> None:
+    async def _cancel_entries(self, write: WriteRequest, numbers: Iterable[int] = ()) -> None:
+        """Commit an empty deletion under the cancellation key, and then under the keys of chunk `numbers`.
+
+        A shard applies each key once. In this order, a write that finds its key applied can tell why.
+        """
+
+        async def use_key(shard: int, number: int) -> None:
             request = DeleteRequest(shard, write.derive_key(shard, number), [])
-            async with slots:
-                await self._call_leader(shard, DELETE_DOCUMENTS, request, self._delete_timeout_s)
+            await commit_request(self._site, shard, DELETE_DOCUMENTS, request, self._delete_timeout_s)
 
-        numbers = [CASE_CHUNK_NUMBER, CANCELLATION_NUMBER, *range(chunk_count)]
-        await asyncio.gather(
-            *(cancel_chunk(shard, number) for number in numbers for shard in range(self._shard_count))
-        )
+        async def cancel_in_shard(shard: int) -> None:
+            await use_key(shard, CANCELLATION_NUMBER)
+            remaining_numbers = iter(numbers)
+            while part := list(islice(remaining_numbers, MAX_DELETE_CHUNKS_IN_FLIGHT)):
+                await gather_calls(use_key(shard, number) for number in part)
 
-    async def _send_ids(
-        self, ids: Iterable[str], send_chunk: Callable[[Chunk[str]], Awaitable[None]]
-    ) -> None:
-        async with WritePipeline(self._shard_count, send_chunk, MAX_DELETE_CHUNKS_IN_FLIGHT) as pipeline:
-            for position, document_id in enumerate(ids, 1):
-                pipeline.add_item(position, document_id, document_id, MAX_ID_BYTES)
-                if position % SLICE_LINES == 0:
-                    await pipeline.send_full_chunks()
+        await gather_calls(map(cancel_in_shard, range(self._shard_count)))
+
+    @asynccontextmanager
+    async def _finish_write(
+        self, write: WriteRequest, cleanup: LegacyChunkCleanup, pipeline: WritePipeline[ItemT]
+    ) -> AsyncIterator[None]:
+        """No retry follows a final error, so the saved records lose their legacy chunks in that case too."""
+        try:
+            yield
+        except TenbridgeError as error:
+            if is_final_error(error):
+                with suppress(ConflictError):
+                    await cleanup.delete_chunks()
+                if pipeline.chunk_count > 1:
+                    # Another attempt may be in flight, and send the entries that this one has not.
+                    await self._cancel_entries(write)
+            raise
+        await cleanup.delete_chunks()
 
     async def _load_lines(
         self,
-        body: bytes,
+        write: WriteRequest,
+        cleanup: LegacyChunkCleanup,
         parse_line: Callable[[bytes], tuple[str, ItemT, int]],
         send_chunk: Callable[[Chunk[ItemT]], Awaitable[list[LineError]]],
         max_chunk_items: int,
@@ -230,12 +253,13 @@ class DocumentWriter:
             acknowledged_count += len(chunk.items) - len(chunk_errors)
             errors.extend(chunk_errors)
 
-        lines = io.BytesIO(body)
-        lines.seek(len(codecs.BOM_UTF8) if body.startswith(codecs.BOM_UTF8) else 0)
+        lines = io.BytesIO(write.body)
+        lines.seek(len(codecs.BOM_UTF8) if write.body.startswith(codecs.BOM_UTF8) else 0)
         slice_bytes = 0
-        async with WritePipeline(
+        pipeline = WritePipeline(
             self._shard_count, save_chunk, MAX_CHUNKS_IN_FLIGHT, max_chunk_items, get_weight
-        ) as pipeline:
+        )
+        async with self._finish_write(write, cleanup, pipeline), pipeline:
             for line_number, line in enumerate(lines, 1):
                 try:
                     if not line.isspace():
@@ -254,7 +278,7 @@ class DocumentWriter:
         return BulkResponse(acknowledged_count, sorted(errors, key=lambda error: error.line))
 
     def _create_cleanup(self, write: WriteRequest) -> LegacyChunkCleanup:
-        call_leader = partial(self._call_leader, timeout_s=self._delete_timeout_s)
+        call_leader = partial(commit_request, self._site, timeout_s=self._delete_timeout_s)
         return LegacyChunkCleanup(call_leader, self._shard_count, write)
 
     async def _send_put(
@@ -270,9 +294,11 @@ class DocumentWriter:
         documents = [document for chunks, _ in puts for document in chunks]
         if_exists = {chunks[0].id: condition for chunks, condition in puts if condition is not None}
         request = PutRequest(shard, key, documents, if_exists, write.derive_key(shard, CANCELLATION_NUMBER))
-        barrier_timeout_s = self._barrier_timeout_s if any(each.private for each in documents) else 0
         await cleanup.link_chunks(documents)
-        reply = await self._call_leader(shard, PUT_DOCUMENTS, request, timeout_s + barrier_timeout_s)
+        # Only the shard knows whether a shared put removes chunks, which needs a barrier too.
+        commit_timeout_s = timeout_s if any(each.private for each in documents) else WRITE_TIMEOUT_S / 2
+        total_timeout_s = max(timeout_s, commit_timeout_s + self._barrier_timeout_s)
+        reply = await commit_request(self._site, shard, PUT_DOCUMENTS, request, total_timeout_s)
         if reply.linked_indexes:
             # Only a line with `text` can announce legacy chunks.
             counts = {chunks[0].id: len(chunks) == 1 and chunks[0].chunk_count for chunks, _ in puts}
@@ -281,15 +307,3 @@ class DocumentWriter:
         for half in _split_entry(key, puts) if reply.needs_split else ():
             await self._send_put(write, cleanup, shard, *half, timeout_s)
         return reply.first_revision
-
-    async def _call_leader(
-        self, shard: int, method: Method[RequestT, ReplyT], request: RequestT, timeout_s: float
-    ) -> ReplyT:
-        """Wait out a shard's overload. It never becomes a 429, which would claim that nothing was written."""
-        deadline = read_clock() + timeout_s
-        while (remaining_s := deadline - read_clock()) > 0:
-            try:
-                return await self._site.call_leader(shard, method, request, remaining_s)
-            except OverloadedError:
-                await asyncio.sleep(OVERLOAD_RETRY_DELAY_S)
-        raise UnavailableError(f"shard={shard} was overloaded for timeout_s={timeout_s:g}")

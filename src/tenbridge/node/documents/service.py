@@ -17,8 +17,9 @@ from tenbridge.background_budget import BackgroundBudget
 from tenbridge.clock import read_clock
 from tenbridge.encoder.base import Encoder
 from tenbridge.encoder.head import Features
-from tenbridge.errors import ConflictError, OverloadedError, UnavailableError, VersionNotReadyError
+from tenbridge.errors import OverloadedError, UnavailableError, VersionNotReadyError
 from tenbridge.node.documents.shared_jobs import SharedJobs
+from tenbridge.node.documents.write_checks import create_cancellation_error, require_own_ids
 from tenbridge.node.state.backlog import BacklogLimiter
 from tenbridge.node.state.data_loss import DataLossGuard
 from tenbridge.node.state.rollout import SiteControl
@@ -93,7 +94,7 @@ def _count_characters(documents: list[Document]) -> int:
 def _require_result(result: T | None) -> T:
     """A cancellation uses up the key of a write with an empty deletion, whose result is None."""
     if result is None:
-        raise ConflictError("the write was cancelled through /v1/cancellations, or its condition has failed")
+        raise create_cancellation_error()
     return result
 
 
@@ -124,6 +125,7 @@ class DocumentService:
         tasks.run_periodically(self._advance_key_epochs, KEY_EPOCH_S / 60, "expire idempotency keys")
 
     async def _put_documents(self, caller: Identity, request: PutRequest) -> PutReply:
+        require_own_ids(self._shards, request.shard, (document.id for document in request.documents))
         replica = self._shards.get_replica(request.shard)
         replica.require_leadership()
         # A rolled-back shard must not accept a write before it has detected its loss.
@@ -220,6 +222,7 @@ class DocumentService:
             self._waiting_character_count -= character_count
 
     async def _delete_documents(self, caller: Identity, request: DeleteRequest) -> DeleteReply:
+        require_own_ids(self._shards, request.shard, request.ids)
         command = DeleteRecordsCommand(
             request.key, list(map(str.encode, request.ids)), request.cancellation_key
         )
@@ -229,20 +232,26 @@ class DocumentService:
         replica.require_writable()
         await self._loss_guard.require_record_links(replica, request.ids)
         await replica.commit_command(command, barrier=True)
+        # The result is None whether or not the command has deleted anything.
+        if request.cancellation_key is not None and replica.state.is_key_applied(request.cancellation_key):
+            raise create_cancellation_error()
         effects = read_effects(replica.state.store, replica.state.control.key_epoch, request.key)
         return DeleteReply(effects.linked_indexes, effects.needs_split)
 
     async def _add_pairs(self, caller: Identity, request: AddPairsRequest) -> AddPairsReply:
+        require_own_ids(self._shards, request.shard, (pair.document_id for pair in request.pairs))
         command = AddPairsCommand(request.key, request.pairs)
         result = await self._shards.get_replica(request.shard).commit_command(command)
         return AddPairsReply(_require_result(result))
 
     async def _add_feedback(self, caller: Identity, request: FeedbackRequest) -> AddPairsReply:
+        require_own_ids(self._shards, request.shard, [request.pair.document_id])
         command = AddPairsCommand(request.key, [request.pair], request.is_relevant)
         result = await self._shards.get_replica(request.shard).commit_command(command)
         return AddPairsReply(_require_result(result))
 
     async def _get_document(self, caller: Identity, request: GetRequest) -> GetReply:
+        require_own_ids(self._shards, request.shard, [request.id])
         replica = self._shards.get_replica(request.shard)
         await replica.log.confirm_read()
         if request.requires_open_site:

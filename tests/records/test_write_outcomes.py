@@ -1,0 +1,99 @@
+"""A 200 means that a write has taken effect, and a cancelled write has none."""
+
+import hashlib
+import json
+import ssl
+
+import httpx
+import pytest
+
+from tenbridge.errors import ConflictError
+from tenbridge.protocol.api import CancellationRequest
+from tests.support.documents import read_texts
+
+
+def send_write(cluster, method, path, body, key, token=None):
+    """Return the status. `key` is the header's value in bytes."""
+    site = cluster.state.get_site("site-00")
+    headers = {"Authorization": f"Bearer {token or site.tokens['loader']}", "Idempotency-Key": key}
+    context = ssl.create_default_context(cafile=cluster.state.ca_file)
+    with httpx.Client(verify=context, trust_env=False, timeout=60) as client:
+        return client.request(method, site.gateway_urls[0] + path, content=body, headers=headers).status_code
+
+
+def cancel_write(loader, path, body, key):
+    loader.cancel_write(CancellationRequest(key, path, hashlib.sha256(body).hexdigest(), len(body), 1))
+
+
+@pytest.mark.parametrize(
+    ("method", "path", "content"),
+    [
+        ("POST", "/v1/deletions", {"ids": ["outcome/1"]}),
+        ("POST", "/v1/documents", {"id": "outcome/1", "text": "late"}),
+        ("POST", "/v1/training-pairs", {"document_id": "outcome/1", "query": "late"}),
+        ("PUT", "/v1/documents/outcome%2F1", {"text": "late"}),
+        ("DELETE", "/v1/documents/outcome/1", None),
+    ],
+    ids=str,
+)
+def test_cancelled_write_is_refused(cluster, loader, method, path, content):
+    body = json.dumps(content).encode() if content else b""
+    loader.put_document("outcome/1", "saved", {"case_id": "outcome"})
+    cancel_write(loader, path, body, "cancelled")
+    assert send_write(cluster, method, path, body, b"cancelled") == 409
+    assert read_texts(loader, "outcome/1") == ["saved"]
+    assert send_write(cluster, method, path, body, b"other") == 200
+
+
+@pytest.mark.parametrize(
+    ("key", "header"),
+    [
+        ("\u00dcb-1", b"\xdcb-1"),
+        ("\u00dcb-2", b"\xc3\x9cb-2"),
+        ("\u6848", b"\xe6\xa1\x88"),
+        (" key\t", b"key"),
+    ],
+    ids=ascii,
+)
+def test_cancellation_finds_the_key_as_clients_send_it(cluster, loader, key, header):
+    body = b'{"id": "outcome/2", "text": "late"}'
+    cancel_write(loader, "/v1/documents", body, key)
+    assert send_write(cluster, "POST", "/v1/documents", body, header) == 409
+    assert read_texts(loader, "outcome/2") == [None]
+
+
+def test_conditions_of_a_repeated_id_apply_in_order(loader):
+    def put_lines(*conditions):
+        loader.put_documents({"id": "outcome/3", "text": "new", **each} for each in conditions)
+
+    stale_revision = loader.put_document("outcome/3", "draft").revision
+    revision = loader.put_document("outcome/3", "edited", private=True).revision
+    for conditions in [
+        ({"if_revision": stale_revision, "private": False}, {"if_exists": True}),
+        ({"if_exists": False}, {"if_revision": revision}),
+        ({}, {"if_exists": False}),
+        ({}, {"if_revision": revision}),
+    ]:
+        with pytest.raises(ConflictError):
+            put_lines(*conditions)
+        assert loader.get_document("outcome/3").revision == revision
+    loader.delete_document("outcome/3")
+    put_lines({"if_exists": False}, {"if_exists": True})
+    assert read_texts(loader, "outcome/3") == ["new"]
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [
+        {"text": "a", "metadata": {"case_id": "case-81"}},
+        {"text": "a", "metadata": {"case_id": "outcome#4"}},
+        {"chunks": ["a", "b"], "metadata": {"case_id": 81}},
+        {"text": "a", "metadata": {"case_id": "case-81"}, "chunk_count": 2},
+        {"text": "a", "metadata": {"case_id": "case-81"}, "is_chunk": True},
+    ],
+    ids=str,
+)
+def test_source_that_would_exclude_a_record_from_its_case_is_refused(loader, fields):
+    (error,) = loader.put_documents([{"id": "outcome#4", "source": "row", **fields}]).errors
+    assert "source='row' is reserved" in error.detail
+    assert not loader.put_documents([{"id": "outcome/5", "text": "no case", "source": "row"}]).errors
