@@ -50,22 +50,13 @@ def search_densely_after_separate_faults(history):
     search_densely_after_fault(history, 36, 36.5, "a-node-1")
 
 
-def search_densely_beside_waiting_node(history, awaited_name="a-node-0", shard=0, status_time=46):
-    search_densely_after_fault(history, 40, 55, "a-node-0")
-    nodes = [{"name": "a-node-1", "replicas": [{"shard": shard, "awaited_peers": [awaited_name]}]}]
-    history.add("site_status", status_time, {}, {"nodes": nodes})
-
-
-@pytest.mark.parametrize(
-    ("options", "is_accepted"),
-    [({}, True), ({"awaited_name": "a-node-2"}, False), ({"shard": 1}, False), ({"status_time": 41}, False)],
-)
-def test_restarted_node_counts_as_lost_only_while_it_awaits_a_lost_node(history, options, is_accepted):
-    search_densely_beside_waiting_node(history, **options)
-    assert (history.list_messages(CHECKERS["ranking"]) == []) == is_accepted
-
-
 VIOLATIONS = [
+    ("ranking", "expected hybrid", lambda history: search_densely_after_fault(history, 40, 55, *TWO_NODES)),
+    (
+        "ranking",
+        "expected hybrid",
+        lambda history: search_densely_after_fault(history, 40, 49, "a-gateway-0"),
+    ),
     ("ranking", "expected hybrid", ignore_requested_ranking_after_fault),
     ("ranking", "expected hybrid", search_densely_after_separate_faults),
     ("ranking", "expected hybrid", lambda history: search_densely_after_fault(history, 40, 55, "b-node-0")),
@@ -104,8 +95,6 @@ VIOLATIONS = [
 ]
 ALLOWED_CHANGES = {
     "dense ranking": search_densely,
-    "expired policy": lambda history: search_densely_after_fault(history, 40, 55, *TWO_NODES),
-    "restarted gateway": lambda history: search_densely_after_fault(history, 40, 49, "a-gateway-0"),
     "withheld terms": lambda history: withhold_terms(history).pop("matched_terms"),
     "search concurrent with the policy change": lambda history: withhold_terms(history, 49.05),
     "inflection": lambda history: get_hit(history, "b/1", "seconds").update(matched_terms=["seconds"]),

@@ -20,7 +20,7 @@ READ_TIMEOUT_S = 1.0
 MAX_COPY_AGE_S = 9.5
 # By then, every copy from before a change has expired, also on a clock that runs 5% slower.
 PROPAGATION_DELAY_S = 10.0
-# How long a search waits for the renewal of an expired copy, before it ranks densely.
+# How long a search waits for the renewal of an expired copy, before it is refused.
 RENEWAL_TIMEOUT_FRACTION = 0.25
 MAX_RENEWAL_WAIT_S = 2.0
 
@@ -33,54 +33,43 @@ class TermPolicy:
     def __init__(self, directory: Path, site: SiteClient, tasks: TaskSet) -> None:
         self._site = site
         self._path = directory / "send-terms"
-        self._is_known = asyncio.Event()
         self._renewed = asyncio.Event()
-        self._sends_terms = False
+        self._is_restricted = self._path.exists() and self._path.read_bytes() == _FILE_CONTENTS[False]
         self._expiry_time = -math.inf
-        if self._path.exists():
-            self._sends_terms = self._path.read_bytes() == _FILE_CONTENTS[True]
-            self._is_known.set()
         self._saved_value: bool | None = None
         tasks.run_periodically(
             self._read_policy, READ_INTERVAL_S, "read the policy", retry_s=RETRY_INTERVAL_S
         )
 
     async def allows_terms(self, deadline: float, is_required: bool = False) -> bool:
-        """With `is_required`, raise an error instead of returning False."""
-        if not self._is_known.is_set():
-            try:
-                await asyncio.wait_for(self._is_known.wait(), deadline - read_clock())
-            except TimeoutError:
-                raise UnavailableError(
-                    "this gateway has not yet read its site's send_terms policy; ranking='dense' needs none"
-                ) from None
+        """Raises UnavailableError once a permission has expired. With `is_required`, False is an error."""
         if (now := read_clock()) >= self._expiry_time:
             wait_s = min(RENEWAL_TIMEOUT_FRACTION * (deadline - now), MAX_RENEWAL_WAIT_S)
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(wait_s):
                     while now >= self._expiry_time:
                         await self._renewed.wait()
-        if is_required and now >= self._expiry_time:
+        if now >= self._expiry_time and (is_required or not self._is_restricted):
             raise UnavailableError(
-                "ranking='hybrid' needs this site's send_terms policy, which the gateway cannot read now; "
-                "retry, or omit ranking"
+                "this gateway cannot read its site's send_terms policy from shard 0; "
+                "retry, or pass ranking='dense', which needs none"
             )
-        if is_required and not self._sends_terms:
+        if is_required and self._is_restricted:
             raise InvalidRequestError(
                 "ranking='hybrid' needs this site's policy send_terms=true; omit ranking"
             )
-        return self._sends_terms and now < self._expiry_time
+        return not self._is_restricted
 
     async def _read_policy(self) -> None:
         send_time = read_clock()
         policy = await self._site.call_any(READ_POLICY, Empty(), READ_TIMEOUT_S, 0)
         # A site that lost data may also have lost a restriction, which therefore stays until it is reopened.
-        is_restricted = policy.closed_reason is not None and self._is_known.is_set() and not self._sends_terms
-        self._sends_terms = policy.send_terms and not is_restricted
+        self._is_restricted = not policy.send_terms or (
+            self._is_restricted and policy.closed_reason is not None
+        )
         self._expiry_time = send_time + MAX_COPY_AGE_S
-        self._is_known.set()
         self._renewed.set()
         self._renewed.clear()
-        if self._saved_value != self._sends_terms:
-            await asyncio.to_thread(write_atomically, self._path, _FILE_CONTENTS[self._sends_terms])
-            self._saved_value = self._sends_terms
+        if self._saved_value != (sends_terms := not self._is_restricted):
+            await asyncio.to_thread(write_atomically, self._path, _FILE_CONTENTS[sends_terms])
+            self._saved_value = sends_terms
