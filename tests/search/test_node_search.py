@@ -66,6 +66,9 @@ class FakeReplica:
     def has_lease(self, now):
         return self.is_leased
 
+    def call_after_probe(self, callback):
+        callback(True)
+
     async def confirm_read(self):
         await self.confirmation.wait()
 

@@ -66,6 +66,10 @@ class ReadLease:
         self._requested_id = self._probe_id + 1
         return self._requested_id
 
+    def is_answered(self, probe_id: int) -> bool:
+        """Meaningful only while the lease is held, because `revoke` gives up the probes in flight."""
+        return probe_id <= self._answered_id
+
     def revoke(self) -> None:
         """Drop the lease and every probe in flight, whose expiry times cannot be trusted."""
         self.expiry = float("-inf")

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 from collections import deque
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import closing
 from pathlib import Path
 from random import Random
@@ -144,6 +144,7 @@ class Replica:
         self._applied_entries: deque[tuple[int, object, asyncio.Future[object]]] = deque()
         # The value is the awaited probe id; insertion order is id order.
         self._reads: dict[asyncio.Future[object], int] = {}
+        self._probe_callbacks: deque[tuple[int, Callable[[bool], None]]] = deque()
         self._erasures: set[asyncio.Future[object]] = set()
 
     @property
@@ -307,6 +308,16 @@ class Replica:
         finally:
             self._reads.pop(future, None)
 
+    def call_after_probe(self, callback: Callable[[bool], None]) -> None:
+        """Pass True once the peers have answered a probe sent after this call, or False without a lease."""
+        self._probe_callbacks.append((self.lease.request_probe(), callback))
+        self._runtime.schedule(self.core.group)
+
+    def _schedule_probe_callbacks(self, now: float) -> None:
+        callbacks, has_lease = self._probe_callbacks, self.lease.is_held(now)
+        while callbacks and (not has_lease or self.lease.is_answered(callbacks[0][0])):
+            asyncio.get_running_loop().call_soon(callbacks.popleft()[1], has_lease)
+
     async def truncate_log(self) -> None:
         """Flush the state machine, then remove all applied entries from disk.
 
@@ -381,6 +392,8 @@ class Replica:
             if probe_id > self.lease.satisfied_id:
                 break
             _resolve_future(future, None)
+        if self._probe_callbacks:
+            self._schedule_probe_callbacks(now)
         self.storage.start_due_work(now)
         if core.leadership is not None and core.leadership.has_requested_snapshot:
             self.transfers.start_uploads(now)
@@ -394,6 +407,7 @@ class Replica:
     def stop(self) -> None:
         self._is_stopped = True
         self.lease.revoke()
+        self._schedule_probe_callbacks(read_clock())
         self._acknowledge_entries(self.core.log.applied_index)
         entry_waiters = (*self._proposals.values(), *self._applied_barriers.values())
         for future in (*(future for _, future in entry_waiters), *self._reads, *self._erasures):
