@@ -30,3 +30,5 @@ That is linear in the candidates, but equal on page 2 and page 50, and it also r
 The first design listed a newly written document on the next page, whatever its score. Pages were then out of order under writes, and a writer of good matches could keep a list from ending.
 The gateway cannot tell a new document from one that an approximate search has missed. So a reply says whether its scan was exhaustive, and the gateway skips the better hits of
 only those sites, if the query vector is unchanged. It repeats the page with a larger limit if that leaves fewer than k. Timestamps of rows would cover large sites too, but need clocks.
+
+That rule [dropped old hits](bugs/cursors-drop-hits.md), and is gone again.

@@ -118,25 +118,34 @@ def test_a_site_that_stays_missing_gets_one_further_page(run_scenario):
     run_scenario(scenario)
 
 
-def test_writes_between_pages_neither_repeat_nor_shift_hits(run_scenario, indexed_shards):
+def test_writes_between_pages_neither_repeat_nor_drop_hits(run_scenario, indexed_shards):
     async def scenario(gateway):
-        expected = list_keys([await gateway.search(k=1000)])
-        last_id = expected[-1][1]
+        original = list_keys([await gateway.search(k=1000)])
+        (_, first_id), (_, improved_id), (_, deleted_id) = original[0], original[-9], original[-1]
+
+        def overwrite_document(document_id, vector):
+            shard, ids = next(each for each in indexed_shards.ids.items() if document_id in each[1])
+            indexed_shards.is_live[shard][ids.index(document_id)] = False
+            indexed_shards.add_vectors(np.repeat(vector, 2, axis=0))
+            ids[-1] = document_id
+            indexed_shards.is_live[1 - shard][-1] = False
 
         def write_documents(pages):
-            indexed_shards.add_vectors(np.repeat(QUERY_VECTOR, 6, axis=0))
-            for shard, ids in indexed_shards.ids.items():
-                if len(pages) == 1 and expected[0][1] in ids:
-                    # A listed document is overwritten, and now ranks last.
-                    indexed_shards.is_live[shard][ids.index(expected[0][1])] = False
-                    indexed_shards.add_vectors(np.repeat(-QUERY_VECTOR, 2, axis=0))
-                    ids[-1] = expected[0][1]
-                    indexed_shards.is_live[1 - shard][-1] = False
-                if last_id in ids:
-                    indexed_shards.is_live[shard][ids.index(last_id)] = False
+            if len(pages) == 1:
+                overwrite_document(first_id, -QUERY_VECTOR)
+                overwrite_document(improved_id, QUERY_VECTOR)
+                for shard, ids in indexed_shards.ids.items():
+                    if deleted_id in ids:
+                        indexed_shards.is_live[shard][ids.index(deleted_id)] = False
+            if len(pages) <= 3:
+                indexed_shards.add_vectors(np.repeat(QUERY_VECTOR, 6, axis=0))
 
         pages = await gateway.list_pages(8, write_documents)
-        assert list_keys(pages) == [key for key in expected if key[1] != last_id]
+        keys, final = list_keys(pages), list_keys([await gateway.search(k=1000)])
+        assert sorted(keys) == sorted(final)
+        assert len(final) == len(original) + (3 * 6 - 1) * len(gateway.batches)
+        unchanged = [key for key in original if key[1] not in (improved_id, deleted_id)]
+        assert [key for key in keys if key in unchanged] == unchanged
         assert {len(page.hits) for page in pages[:-1]} == {8}
 
     run_scenario(scenario)

@@ -89,6 +89,65 @@ def test_pages_equal_the_whole_list(client, options):
     assert (whole.next_cursor, len(pages)) == (None, len(whole.hits) // 17 + 1)
 
 
+def list_pages_around(client, change, **options):
+    """Return the keys of all hits. `change` runs after the second page."""
+    keys = []
+    for index, page in enumerate(client.search_pages("cash deposits part", 4, **OPTIONS, **options)):
+        keys += list_keys(page.hits)
+        if index == 1:
+            change()
+    assert len(keys) == len(set(keys))
+    return keys
+
+
+def test_pages_list_the_best_hits_of_a_site_that_stops_withholding(cluster, client):
+    admin = cluster.create_client(THIRD, "admin")
+    options = {"filter": {"case_id": "c0"}}
+    try:
+        keys = list_pages_around(client, lambda: admin.change_policy(released_fields=["case_id"]), **options)
+    finally:
+        admin.change_policy(released_fields=[])
+    assert sorted(keys) == sorted((site, f"alert/{index}") for site in SITES for index in range(0, 120, 20))
+
+
+@pytest.mark.parametrize(("before", "after"), [([], ["case_id"]), (["case_id"], [])])
+def test_grouped_pages_repeat_no_hit_when_a_site_changes_its_release(cluster, client, before, after):
+    admin, loader = cluster.create_client(THIRD, "admin"), cluster.create_client(THIRD, "loader")
+    documents = [
+        {"id": f"record/{index}", "chunks": ["other", "regrouped"], "metadata": {"case_id": f"r{index}"}}
+        for index in range(12)
+    ]
+    try:
+        loader.put_documents(documents)
+        admin.change_policy(released_fields=before)
+        keys = list_pages_around(
+            client,
+            lambda: admin.change_policy(released_fields=after),
+            terms=["regrouped"],
+            group_by="case_id",
+        )
+    finally:
+        admin.change_policy(released_fields=[])
+        loader.delete_documents([each["id"] for each in documents])
+    assert sorted(keys) == sorted((THIRD, f"{each['id']}#chunk=2") for each in documents)
+
+
+def test_grouped_pages_repeat_no_record_that_changes_its_case(cluster, client):
+    loader, ids = cluster.create_client(OWN, "loader"), [f"moved/{index}" for index in range(12)]
+
+    def put_documents(prefix):
+        loader.put_documents(
+            {"id": each, "text": "moved", "metadata": {"case_id": prefix + each}} for each in ids
+        )
+
+    try:
+        put_documents("first")
+        keys = list_pages_around(client, lambda: put_documents("second"), terms=["moved"], group_by="case_id")
+    finally:
+        loader.delete_documents(ids)
+    assert sorted(keys) == sorted((OWN, each) for each in ids)
+
+
 def test_a_cursor_continues_identifier_hits_with_the_async_client(cluster, client):
     async def list_pages():
         site = cluster.state.get_site(OWN)

@@ -16,5 +16,5 @@ def clear_rows(
 ) -> int:
     """Clear the bit of each row whose id is among the concatenated `hashes`, and return their number.
 
-    With `matches_records`, a chunk counts by its record's id. `seed` is 64 random bits.
+    With `matches_records`, a chunk also counts by its record's id. `seed` is 64 random bits.
     """

@@ -203,7 +203,8 @@ class BatchHits(Struct, frozen=True, array_like=True, gc=False):
     `possible_identifiers`. `possible_conditions` has the indexes, among the selection's phrases, clauses and
     identifiers, of those that a document satisfies only in another reading.
 
-    A scan `is_exhaustive` if it used no approximate index. `subject_matches` is keyed by the hits' ids.
+    `subject_matches` is keyed by the hits' ids. `is_exhaustive` stays false, because it makes the cursors of
+    release 0.2.0 drop hits.
     """
 
     block: bytes = b""

@@ -112,7 +112,7 @@ class ShardScan:
         selection, requested = self.selection, batch.options.selection
         if selection is None and not batch.identifiers:
             block = yield from self._search_index(self.snapshots, batch, batch.limits)
-            return BatchHits(block, is_exhaustive=not self.unfiltered_scan.segments)
+            return BatchHits(block)
         matcher = RowMatcher(
             selection or _ALL_ROWS, self.snapshots, self.views, self.readers, self.released_fields
         )
@@ -131,7 +131,6 @@ class ShardScan:
                 )
         subject_matches = yield from self._describe_subjects(matcher, [block, *identifier_blocks])
         yield from matcher.probe_conditions()
-        is_whole = candidates is self.snapshots and matcher.selection.listed_hits is None
         is_withheld = selection is NO_ROWS
         return BatchHits(
             block,
@@ -142,7 +141,6 @@ class ShardScan:
             is_ungrouped=bool(selection and requested and selection.group_by_case != requested.group_by_case),
             has_possible_holders=tuple(has_possible_holders),
             possible_conditions=tuple(sorted(matcher.possible_conditions)),
-            is_exhaustive=not self.unfiltered_scan.segments if is_whole else self._is_exact(candidates),
             subject_matches=subject_matches,
         )
 

@@ -73,6 +73,11 @@ static bool fill_hash_set(HashSet *set, const char *hashes, size_t count) {
     return true;
 }
 
+static inline bool contains_id(const HashSet *set, const char *id, size_t size) {
+    uint64_t hash = hash_id(id, size);
+    return set->filter[(hash & set->filter_mask) / 64] >> hash % 64 & 1 && *find_slot(set, hash);
+}
+
 typedef struct {
     Py_buffer offsets, bytes, liveness;
     unsigned int row_count;
@@ -90,8 +95,8 @@ static size_t clear_rows(const Rows *restrict rows, const HashSet *restrict set)
             if (row >= rows->row_count || offsets[row] > offsets[row + 1] || offsets[row + 1] > (size_t)rows->bytes.len) continue;
             const char *id = (const char *)rows->bytes.buf + offsets[row];
             size_t size = offsets[row + 1] - offsets[row];
-            uint64_t hash = hash_id(id, rows->matches_records ? measure_record_id(id, size) : size);
-            if (set->filter[(hash & set->filter_mask) / 64] >> hash % 64 & 1 && *find_slot(set, hash))
+            size_t record_size = rows->matches_records ? measure_record_id(id, size) : size;
+            if (contains_id(set, id, size) || (record_size < size && contains_id(set, id, record_size)))
                 liveness[base / 8] &= ~(1 << row % 8), count++;
         }
     }

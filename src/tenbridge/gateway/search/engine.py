@@ -158,8 +158,6 @@ class SearchEngine:
             for missing in list_missing_sites(outcome.failures):
                 self._metrics.missing_sites.labels(missing.site, missing.reason).inc()
             check_coverage(outcome, count_required_sites(outcome.record, query.scope, self._min_coverage))
-            if query.page is not None and not query.page.skip_new_hits(outcome):
-                return None
             version = outcome.record.active.version
             if not await self.prober.wait_for_release(version, query.deadline):
                 raise VersionNotReadyError(
@@ -263,7 +261,7 @@ class SearchEngine:
             record.active.version,
             record.active.sha256,
             vectors,
-            tuple([query.page.limit if query.page else query.request.k for query in queries]),
+            tuple([query.request.k for query in queries]),
             scope.options,
             identifiers if has_possible_identifiers or any(identifiers) else (),
             tuple([lexical.content for lexical in lexical_queries]),

@@ -125,7 +125,7 @@ class ResponseBuilder:
                 "it is reopened. `tenbridge status` gives the cause."
             )
             notices.append(Notice("data_loss", detail))
-        next_cursor = create_next_cursor(request, query.page, outcome, index, hits, identifier_hits)
+        next_cursor = create_next_cursor(request, query.page, outcome, hits, identifier_hits)
         now = read_clock()
         return SearchResponse(
             outcome.record.active.version,

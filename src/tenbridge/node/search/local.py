@@ -201,7 +201,7 @@ class LocalSearcher:
             return None
         self.costs.record_scan(batch, duration_s)
         self.count_scans(request, plan)
-        return self.create_reply(plan, BatchHits(block, is_exhaustive=scan.is_exhaustive), 0.0)
+        return self.create_reply(plan, BatchHits(block), 0.0)
 
 
 class _LocalSearch:
@@ -299,7 +299,7 @@ class _LocalSearch:
         self, plan: SearchPlan, scan: ShardScan, short_scan: ShortScan, expected_s: float, time_limit_s: float
     ) -> None:
         request, max_wait_s = self._request, MAX_WAIT_FRACTION * (self._deadline - self._snapshot_time)
-        callback = partial(self._collect_task, plan, scan, short_scan.is_exhaustive)
+        callback = partial(self._collect_task, plan, scan)
         try:
             self._task = task = self._searcher.pool.submit_scan(
                 short_scan,
@@ -318,7 +318,7 @@ class _LocalSearch:
         elif isinstance(self._report, LocalAttempt):
             self._report.task = task
 
-    def _collect_task(self, plan: SearchPlan, scan: ShardScan, is_exhaustive: bool) -> None:
+    def _collect_task(self, plan: SearchPlan, scan: ShardScan) -> None:
         task, self._task = self._task, None
         assert task is not None
         self._queue_delay_s = delay_s = task.measure_queue_delay()
@@ -331,8 +331,7 @@ class _LocalSearch:
             self._send_reply(ShardReply(queue_delay_s=delay_s, failure="overloaded"))
         else:
             self._searcher.costs.record_scan(self._request.batch, task.service_s)
-            hits = BatchHits(block, is_exhaustive=is_exhaustive)
-            self._send_reply(self._searcher.create_reply(plan, hits, delay_s))
+            self._send_reply(self._searcher.create_reply(plan, BatchHits(block), delay_s))
 
     def _repeat_task(self, plan: SearchPlan, scan: ShardScan, error: Exception) -> None:
         """Any other error than a timeout recurs in a job, which handles it."""

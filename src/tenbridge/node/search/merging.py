@@ -46,11 +46,10 @@ def merge_shards(batch: QueryBatch, parts: Sequence[BatchHits], shard_count: int
     limits = batch.compute_merge_limits(shard_count)
     # Only the replicas of shard 0 are certain to have the current policy.
     has_lost_data = any(part.has_lost_data for part in parts)
-    is_exhaustive = all(part.is_exhaustive for part in parts)
     block = merge_hit_blocks([part.block for part in parts], limits)
     is_plain = batch.options.selection is None and not batch.identifiers
     if is_plain and all(part.documents is None for part in parts):
-        return BatchHits(block, has_lost_data=has_lost_data, is_exhaustive=is_exhaustive)
+        return BatchHits(block, has_lost_data=has_lost_data)
     field_kinds = zip(*[part.field_kinds for part in parts], strict=True)
     hits = replace(
         first,
@@ -64,7 +63,6 @@ def merge_shards(batch: QueryBatch, parts: Sequence[BatchHits], shard_count: int
         ),
         possible_conditions=_collect_possible_conditions(parts),
         has_lost_data=has_lost_data,
-        is_exhaustive=is_exhaustive,
     )
     if matches := _collect_subject_matches(parts):
         rankings = [select_hits([block], limits) for block in (hits.block, hits.identifier_block) if block]

@@ -18,11 +18,10 @@ MIN_CHARGED_SCAN_S = 0.0001
 class ShortScan:
     """What the searches of one plan share. `scan` has nothing left to prepare, and no selection."""
 
-    __slots__ = ("_dense_limits", "_postings", "index_scan", "is_exhaustive")
+    __slots__ = ("_dense_limits", "_postings", "index_scan")
 
     def __init__(self, scan: ShardScan) -> None:
         self.index_scan = scan.unfiltered_scan
-        self.is_exhaustive = not scan.unfiltered_scan.segments
         self._postings = scan.postings or ()
         self._dense_limits = (choose_dense_limit(scan.snapshots.values()),)
 
