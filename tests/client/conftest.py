@@ -20,6 +20,7 @@ class ScriptedHandler(BaseHTTPRequestHandler):
     """Answers with the server's next `(status, body, headers?)`. None closes the connection instead.
 
     A function returns one of those, and may block. An error with a `code` gets a problem's other members.
+    A cancellation succeeds without a scripted reply, unless the server's `cancelled_keys` is None.
     """
 
     def handle_request(self):
@@ -29,8 +30,12 @@ class ScriptedHandler(BaseHTTPRequestHandler):
             self.send_error(413)
             return
         body = self.rfile.read(size)
-        self.server.requests.append(SimpleNamespace(path=self.path, headers=self.headers, body=body))
-        reply = self.server.replies.popleft()
+        if self.path == "/v1/cancellations" and self.server.cancelled_keys is not None:
+            self.server.cancelled_keys.append(key := json.loads(body)["idempotency_key"])
+            reply = (200, {"cancelled_key": key})
+        else:
+            self.server.requests.append(SimpleNamespace(path=self.path, headers=self.headers, body=body))
+            reply = self.server.replies.popleft()
         if (reply := reply() if callable(reply) else reply) is None:
             return
         status, content, headers = (*reply, {})[:3]
@@ -88,6 +93,7 @@ def start_server(credentials):
         server = stack.enter_context(ThreadingHTTPServer(("127.0.0.1", 0), ScriptedHandler))
         server.socket = context.wrap_socket(server.socket, server_side=True)
         server.requests, server.replies, server.max_body_bytes = [], deque(replies), math.inf
+        server.cancelled_keys = []
         server.url = f"https://127.0.0.1:{server.server_port}"
         threading.Thread(target=server.serve_forever, args=(0.01,)).start()
         stack.callback(server.shutdown)

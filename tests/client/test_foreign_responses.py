@@ -82,6 +82,7 @@ def test_every_method_refuses_every_foreign_response(start_server, create_client
     # It calls `list_documents`.
     assert methods - {"iterate_documents"} == calls.keys()
     for name, arguments in calls.items():
+        server.cancelled_keys = None if name == "cancel_write" else []
         for reply in FOREIGN_REPLIES:
             server.replies.append(reply)
             with pytest.raises(errors.CorruptionError):

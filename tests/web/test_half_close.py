@@ -7,8 +7,11 @@ import ssl
 from contextlib import suppress
 
 import pytest
+from aiohttp import web
 
+from tenbridge.gateway.writes.bodies import WriteAdmission
 from tenbridge.security.tls_session import TlsSession
+from tenbridge.web.routes import Route
 from tests.support.async_waiting import wait_until
 from tests.web.support import LARGE_BODY, format_request, run_on_uvloop, start_server
 
@@ -103,3 +106,30 @@ async def test_closed_socket_cancels_the_handler(tmp_path, uses_proxy):
         await wait_until(lambda: state.started_count)
         client.transport.close()
         await wait_until(lambda: state.cancelled_count)
+
+
+@run_on_uvloop
+async def test_write_that_was_abandoned_before_its_arrival_is_not_started(tmp_path):
+    """The server reads nothing between the request and the close, like a paused process."""
+    admission, events = WriteAdmission(), []
+
+    async def apply_write(request):
+        try:
+            async with admission.read_request(request, request.path):
+                events.append("applied")
+        except asyncio.CancelledError:
+            events.append("cancelled")
+            raise
+        return web.Response()
+
+    routes = [Route("POST", "/apply", apply_write, "", ["loader"])]
+    async with start_server(tmp_path, extra_routes=routes) as state:
+        context = ssl.create_default_context(cafile=state.ca_file)
+        with socket.create_connection(state.server.addresses[0]) as connection:
+            client = await asyncio.to_thread(context.wrap_socket, connection, server_hostname="127.0.0.1")
+        with client:
+            await asyncio.to_thread(client.sendall, format_request("GET", "/livez"))
+            await asyncio.to_thread(client.recv, 4_096)
+            client.sendall(format_request("POST", "/apply", b"body"))
+        await wait_until(lambda: events)
+        assert events == ["cancelled"]

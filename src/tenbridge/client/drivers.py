@@ -7,7 +7,7 @@ import threading
 import time
 from collections.abc import Callable, Coroutine, Sequence
 from concurrent import futures
-from contextlib import nullcontext, suppress
+from contextlib import closing, nullcontext, suppress
 from functools import partial, wraps
 from typing import Any, Concatenate, NamedTuple, ParamSpec, Self, TypeVar
 
@@ -16,6 +16,7 @@ import httpx
 from tenbridge.client.connections import MAX_IDLE_CONNECTIONS, AsyncConnectionPool
 from tenbridge.client.process_local import ProcessLocal
 from tenbridge.client.session import (
+    RESENT_EXTENSION,
     AttemptResult,
     CallWrapper,
     ConnectError,
@@ -87,7 +88,10 @@ class SyncDriver(BaseClient):
         self.close()
 
     def close(self) -> None:
-        self._http.get_value().close()
+        try:
+            self._run_operation(self._session.cancel_interrupted_writes())
+        finally:
+            self._http.get_value().close()
 
     def _run_operation(self, operation: Operation[T]) -> T:
         result: object = None
@@ -134,7 +138,7 @@ class SyncDriver(BaseClient):
 
 
 class AsyncDriver(BaseClient):
-    """Tasks may share one client, and a forked process may use it. A cancelled write may still be applied."""
+    """Tasks may share one client, and a forked process may use it. A cancelled write may be partly saved."""
 
     def _create_pools(self) -> None:
         self._loop_resources = ProcessLocal[dict[asyncio.AbstractEventLoop, _LoopResources]](dict)
@@ -156,7 +160,10 @@ class AsyncDriver(BaseClient):
         await self.close()
 
     async def close(self) -> None:
-        await self._get_resources().http.aclose()
+        try:
+            await self._run_operation(self._session.cancel_interrupted_writes())
+        finally:
+            await self._get_resources().http.aclose()
 
     aclose = close
 
@@ -184,6 +191,7 @@ class AsyncDriver(BaseClient):
             return await self._get_resources().http.send(request)
         except (httpx.ReadError, httpx.WriteError, httpx.RemoteProtocolError) as error:
             if len(request.content) > _TLS_RECORD_BYTES:
+                request.extensions[RESENT_EXTENSION] = True
                 with suppress(httpx.RequestError):
                     return await asyncio.to_thread(self._send_blocking_request, request)
             return _translate_error(request, error)
@@ -216,7 +224,9 @@ def create_sync_method(
 ) -> Callable[Concatenate[SyncDriver, P], T]:
     @wraps(operation)
     def run_method(client: SyncDriver, /, *args: P.args, **kwargs: P.kwargs) -> T:
-        return client._run_operation(operation(client._session, *args, **kwargs))
+        # Closing tells an operation that it was interrupted.
+        with closing(operation(client._session, *args, **kwargs)) as steps:
+            return client._run_operation(steps)
 
     return run_method
 
@@ -228,7 +238,8 @@ def create_async_method(
     async def run_method(client: AsyncDriver, /, *args: P.args, **kwargs: P.kwargs) -> T:
         # An operation's timeouts start with its first step, so they exclude this wait.
         async with client._get_resources().call_semaphore:
-            return await client._run_operation(operation(client._session, *args, **kwargs))
+            with closing(operation(client._session, *args, **kwargs)) as steps:
+                return await client._run_operation(steps)
 
     return run_method
 

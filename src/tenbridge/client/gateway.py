@@ -53,7 +53,6 @@ from tenbridge.protocol.api import (
     BatchSearchResult,
     BulkResponse,
     CancellationRequest,
-    CancellationResponse,
     CaseDocumentsRequest,
     CaseDocumentsResponse,
     ChunkIdsResponse,
@@ -300,11 +299,19 @@ def list_case_documents(
     return list(documents.values())
 
 
-def cancel_write(session: Session, /, cancellation: CancellationRequest) -> Operation[None]:
-    """Return once no further part of that write can be applied. Its applied parts stay."""
-    call = create_write("POST", "/v1/cancellations", encode_json(cancellation))
-    key = cancellation.idempotency_key
-    yield from session.fetch_json(call, CancellationResponse, lambda response: response.cancelled_key == key)
+def cancel_write(
+    session: Session, /, cancellation: CancellationRequest | Mapping[str, Any]
+) -> Operation[None]:
+    """Return once no further part of that write can be applied. Its applied parts stay.
+
+    It also takes an error's `fields["cancellation"]`.
+    """
+    if isinstance(cancellation, Mapping):
+        try:
+            cancellation = convert_value(cancellation, CancellationRequest)
+        except (TypeError, ValueError) as error:
+            raise InvalidRequestError(f"cancellation: {error}") from error
+    yield from session.cancel_write(cancellation)
 
 
 def delete_document(session: Session, /, document_id: str) -> Operation[None]:

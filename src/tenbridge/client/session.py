@@ -13,10 +13,13 @@ from collections.abc import AsyncIterator, Callable, Generator, Iterator, Sequen
 from contextlib import AbstractContextManager, nullcontext
 from dataclasses import dataclass
 from functools import partial
+from http import HTTPStatus
 from typing import Any, NamedTuple, TypeVar
 
 import httpx
+import msgspec
 
+from tenbridge.client.abandoned_writes import AbandonedWrite, AbandonedWrites
 from tenbridge.client.hedging import SearchHedger, ServerOrder
 from tenbridge.client.pacing import BatchPacer
 from tenbridge.client.process_local import ProcessLocal
@@ -29,6 +32,7 @@ from tenbridge.errors import (
     UnreachableError,
 )
 from tenbridge.limits import MAX_BODY_BYTES
+from tenbridge.protocol.api import CancellationRequest, CancellationResponse, is_cancellable_path
 
 logger = logging.getLogger(__name__)
 
@@ -42,6 +46,8 @@ _INITIAL_BACKOFF_S = 0.1
 _MAX_BACKOFF_S = 2.0
 _RETRY_WARNING_DELAY_S = 5.0
 _WRITE_BYTES = 64 * 1024
+# A driver sets this extension of a request that it has sent again without a response to the first.
+RESENT_EXTENSION = "is_resent"
 
 
 class ConnectError(UnreachableError):
@@ -90,9 +96,12 @@ AttemptResult = Any
 Operation = Generator[httpx.Request | Sleep | Hedge, Any, T]
 
 
-@dataclass(frozen=True)
+@dataclass
 class Call:
-    """All attempts of a write, at whichever server, carry its one `idempotency_key`."""
+    """All attempts of a write, at whichever server, carry its one `idempotency_key`.
+
+    `unanswered_count` is the number of its attempts that a server may still apply.
+    """
 
     method: str
     path: str
@@ -101,6 +110,8 @@ class Call:
     timeout_s: float | None = None
     idempotency_key: str | None = None
     is_hedged: bool = False
+    is_retried: bool = True
+    unanswered_count: int = 0
 
 
 CallWrapper = Callable[[Call], AbstractContextManager[object]]
@@ -149,6 +160,7 @@ class Session:
         self._order = ServerOrder(len(self._urls))
         self._hedger = ProcessLocal(partial(SearchHedger, self._order))
         self._has_reached_server = False
+        self._abandoned_writes = AbandonedWrites()
         self._token = token
         self._wrap_call = wrap_call
         self.read_retry_timeout_s = read_retry_timeout_s
@@ -174,12 +186,54 @@ class Session:
         """Only a body of `response_type` that passes `matches_request` is the server's acknowledgement."""
         decode = partial(decode_content, response_type=response_type, matches_request=matches_request)
         with self._wrap_call(call):
+            if call.idempotency_key is not None and is_cancellable_path(call.path):
+                return (yield from self._send_write(call, call.idempotency_key, decode))
             return (yield from self._retry_call(call, decode))
 
     def fetch_content(self, call: Call) -> Operation[bytes]:
         """Return any body with a status of 2xx. The caller must verify it."""
         with self._wrap_call(call):
             return (yield from self._retry_call(call, bytes))
+
+    def cancel_write(self, cancellation: CancellationRequest, *, is_retried: bool = True) -> Operation[None]:
+        call = create_write("POST", "/v1/cancellations", msgspec.json.encode(cancellation))
+        call.is_retried, key = is_retried, cancellation.idempotency_key
+        yield from self.fetch_json(call, CancellationResponse, lambda response: response.cancelled_key == key)
+
+    def cancel_interrupted_writes(self) -> Operation[None]:
+        """Try once to cancel the writes whose callers were interrupted or cancelled."""
+        for write in self._abandoned_writes.list_unattempted_writes():
+            try:
+                yield from self._cancel_abandoned_write(write, is_retried=False)
+            except TenbridgeError as error:
+                _warn_of_write(write, error)
+
+    def _send_write(self, call: Call, key: str, decode: Callable[[bytes], T]) -> Operation[T]:
+        """A call that fails with an unanswered attempt is cancelled: at once, or before a later write."""
+        body = call.body or b""
+        for write in self._abandoned_writes.list_conflicting_writes(call.path, body):
+            try:
+                yield from self._cancel_abandoned_write(write, is_retried=True)
+            except InvalidRequestError as error:
+                # A gateway of release 0.2.0 cannot cancel the write of a single record.
+                self._abandoned_writes.remove_write(write)
+                _warn_of_write(write, error)
+        try:
+            return (yield from self._retry_call(call, decode))
+        except BaseException as error:
+            if call.unanswered_count:
+                write = self._abandoned_writes.add_write(key, call.path, body)
+                if isinstance(error, TenbridgeError):
+                    try:
+                        yield from self._cancel_abandoned_write(write, is_retried=False)
+                    except TenbridgeError:
+                        error.fields["cancellation"] = msgspec.to_builtins(write.cancellation)
+            raise
+
+    def _cancel_abandoned_write(self, write: AbandonedWrite, *, is_retried: bool) -> Operation[None]:
+        write.is_attempted = True
+        yield from self.cancel_write(write.cancellation, is_retried=is_retried)
+        self._abandoned_writes.remove_write(write)
 
     def _retry_call(self, call: Call, decode: Callable[[bytes], T]) -> Operation[T]:
         """Try every server, starting with the preferred one; then back off and repeat."""
@@ -214,7 +268,7 @@ class Session:
             uses_write_timeout = call.idempotency_key is not None and self._has_reached_server
             retry_timeout_s = self._write_retry_timeout_s if uses_write_timeout else self.read_retry_timeout_s
             next_attempt_s = time.monotonic() + delay_s - start_time
-            if not error.retryable or next_attempt_s > retry_timeout_s:
+            if not (error.retryable and call.is_retried) or next_attempt_s > retry_timeout_s:
                 raise error
             if next_attempt_s > _RETRY_WARNING_DELAY_S and not has_warned:
                 has_warned = True
@@ -246,12 +300,26 @@ class Session:
             return InvalidRequestError(f"the path has {len(call.path)} characters: {error}")
         request.extensions = {"timeout": timeout.as_dict()}
         request.stream = _SlicedBody(request.content)
+        call.unanswered_count += 1
         response: httpx.Response | TenbridgeError = yield request
+        if _has_ended_attempt(response) and RESENT_EXTENSION not in request.extensions:
+            call.unanswered_count -= 1
         if not isinstance(response, ConnectError):
             self._has_reached_server = True
         if isinstance(response, TenbridgeError):
             return response
         return decode_response(response, decode)
+
+
+def _warn_of_write(write: AbandonedWrite, error: TenbridgeError) -> None:
+    logger.warning("%r failed, so its write may still be applied: %r", write.cancellation, error.detail)
+
+
+def _has_ended_attempt(response: httpx.Response | TenbridgeError) -> bool:
+    """After a 5xx or a proxy's 408, a gateway or a shard may still hold the request."""
+    if isinstance(response, TenbridgeError):
+        return isinstance(response, ConnectError | ConfigurationError)
+    return not response.is_server_error and response.status_code != HTTPStatus.REQUEST_TIMEOUT
 
 
 def _allows_failover(error: TenbridgeError) -> bool:

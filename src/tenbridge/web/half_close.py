@@ -5,6 +5,9 @@ first bytes of every response are known in advance (journal/bugs/half-closed-con
 """
 
 import asyncio
+import select
+
+from aiohttp import web
 
 from tenbridge.web.tls_transport import TlsTransport
 
@@ -13,6 +16,21 @@ RESPONSE_PREFIX = b"HTTP/1."
 FIRST_PROBE_INTERVAL_S = 0.001
 PROBE_INTERVAL_FACTOR = 4
 MAX_PROBE_INTERVAL_S = 0.25
+
+
+async def wait_if_half_closed(request: web.Request) -> None:
+    """If the client has ended its input, give the probes the time to cancel the request's handler.
+
+    It asks the kernel, because a process that resumes from a pause reads a request before the FIN behind it.
+    """
+    if request.transport is not None and not request.transport.is_closing():
+        poller = select.poll()
+        poller.register(request.transport.get_extra_info("socket").fileno(), select.POLLRDHUP)
+        if not poller.poll(0):
+            return
+    # Separate sleeps, so that a further pause of this process cannot end the wait before the probes.
+    for _ in range(len(RESPONSE_PREFIX)):
+        await asyncio.sleep(MAX_PROBE_INTERVAL_S / len(RESPONSE_PREFIX))
 
 
 def abort_if_abandoned(transport: TlsTransport, is_before_response: bool) -> None:

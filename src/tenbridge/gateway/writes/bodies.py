@@ -17,6 +17,7 @@ from tenbridge.limits import MAX_BODY_BYTES
 from tenbridge.protocol.api import DOCUMENT_PATH_PREFIX, CancellationRequest
 from tenbridge.web.authorization import confirm_authorization
 from tenbridge.web.bodies import read_body
+from tenbridge.web.half_close import wait_if_half_closed
 
 # Small writes have their own budget, so that a delete never queues behind bulk loads.
 MAX_SMALL_BODY_BYTES = 1024 * 1024
@@ -135,6 +136,8 @@ class WriteAdmission:
                 await self._small_budget.acquire_bytes(len(body) + REQUEST_OVERHEAD_BYTES)
                 small_bytes = len(body) + REQUEST_OVERHEAD_BYTES
                 body_hash = hashlib.sha256(body)
+            # A client that has abandoned this write may already have sent newer ones to another gateway.
+            await wait_if_half_closed(request)
             await confirm_authorization(request)
             client_key = request.headers.get("Idempotency-Key", "").encode(errors="surrogateescape")
             client_key = client_key or secrets.token_bytes(_KEY_BYTES)
