@@ -36,12 +36,23 @@ def test_plan_is_refused_once_its_node_has_run(cluster, tmp_path):
     installation = ("backup", "install", *arguments, "--plan", tmp_path / "plan", "--discard-data")
     cluster.kill(NODE)
     run_command("backup", "plan", *arguments, "--output", tmp_path / "plan")
+    run_command("backup", "plan", *arguments, "--output", tmp_path / "plan")
     for _ in range(2):
         run_command(*installation)
     cluster.restart(NODE)
     wait_until((get_data_directory(cluster, NODE) / RECORD_FILE).exists)
     cluster.kill(NODE)
     assert "create a new plan" in run_command(*installation, expected_exit_code=1).stderr
+
+
+def test_installation_keeps_the_shards_of_another_site(cluster, tmp_path):
+    cluster.kill(NODE)
+    directory = get_data_directory(cluster, NODE)
+    (directory / "placement.json").write_text('{"site": "site-01", "shard_count": 1}')
+    options = ("--discard-data", "--directory", cluster.directory)
+    result = run_command("cluster", "restore", tmp_path / "backup", *options, expected_exit_code=1)
+    assert "holds shards of site='site-01'" in result.stderr
+    assert (directory / RECORD_FILE).exists()
 
 
 def test_restore_refuses_a_backup_with_another_signing_key(cluster, start_cluster, tmp_path):

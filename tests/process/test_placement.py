@@ -15,8 +15,9 @@ from tenbridge.config import NodeEntry, SiteEntry, encode_config, load_config
 from tenbridge.errors import ConfigurationError
 from tenbridge.node.state.placement import check_placement
 from tenbridge.protocol.documents import compute_shard
+from tenbridge.protocol.placement import create_placement
 from tenbridge.storage.database import open_database
-from tenbridge.storage.placement import read_placement, record_placement
+from tenbridge.storage.placement import open_placement_file, read_placement, record_placement
 from tests.formats import content
 from tests.process.support import create_cluster, create_texts, get_data_directory, put_texts
 from tests.support import wait_until
@@ -66,7 +67,7 @@ def data_directory(tmp_path):
 
 @pytest.mark.parametrize("change", [{"name": "south"}, {"shard_count": 2}, {"shards": (1, 2)}])
 def test_directory_of_another_placement_is_refused_until_it_is_empty(data_directory, change):
-    record_placement(data_directory, create_site())
+    record_placement(data_directory, create_site(), "node")
     with pytest.raises(ConfigurationError, match="holds shards"):
         check_placement(data_directory, create_site(**change), "node")
     shutil.rmtree(data_directory / "documents")
@@ -74,9 +75,18 @@ def test_directory_of_another_placement_is_refused_until_it_is_empty(data_direct
 
 
 def test_directory_that_has_lost_a_shard_is_accepted(data_directory):
-    record_placement(data_directory, create_site())
+    record_placement(data_directory, create_site(), "node")
     (data_directory / "documents/shard-1").rmdir()
     check_placement(data_directory, create_site(), "node")
+
+
+@pytest.mark.parametrize("owner", ["node", ""], ids=["present_release", "earlier_release"])
+def test_directory_of_another_node_is_refused_after_a_move(data_directory, owner):
+    record_placement(data_directory, create_site(), owner)
+    open_placement_file(data_directory).write_value({"north": create_placement(create_site(shards=(0,)))})
+    check_placement(data_directory, create_site(shards=(2,)), "node")
+    with pytest.raises(ConfigurationError, match=r"holds shards=\[0, 1\]"):
+        check_placement(data_directory, create_site(), "other")
 
 
 def test_directory_of_an_earlier_release_must_hold_only_hosted_shards(data_directory):

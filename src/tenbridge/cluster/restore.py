@@ -55,7 +55,12 @@ from tenbridge.storage.database import open_database, translate_errors
 from tenbridge.storage.document_store import start_restored_generation
 from tenbridge.storage.generation import read_generation, write_generation
 from tenbridge.storage.models import ModelStore
-from tenbridge.storage.placement import open_placement_file, record_placement
+from tenbridge.storage.placement import (
+    list_stored_shards,
+    open_placement_file,
+    read_placement,
+    record_placement,
+)
 from tenbridge.storage.record_file import RECORD_FILE
 from tenbridge.storage.shard_recovery import accept_installed_state
 from tenbridge.storage.shard_state import ControlState
@@ -164,6 +169,10 @@ def install_backup(backup_path: Path, config_path: Path, plan: RestorePlan, *, d
             fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError as error:
             raise ConflictError(f"name={config.name!r} is running; stop it first") from error
+        if (owner := read_placement(directory)) and owner.site != site.name and list_stored_shards(directory):
+            raise ConflictError(
+                f"data_directory={directory} holds shards of {owner}, not of site={site.name!r}"
+            )
         if not discard_data:
             _require_no_documents(directory)
         if _has_run_generation(directory, plan.generation):
@@ -176,7 +185,7 @@ def install_backup(backup_path: Path, config_path: Path, plan: RestorePlan, *, d
         try:
             terms = _unpack_backup(backup_path, plan, shards, staging, ModelStore(directory / "models"))
             discard_shard_data(directory)
-            record_placement(directory, site)
+            record_placement(directory, site, config.name)
             # It supersedes the placements in the backup, and those that other processes remember.
             placement = msgspec.structs.replace(create_placement(site), revision=plan.generation)
             open_placement_file(directory).write_value({site.name: placement})

@@ -1,12 +1,14 @@
-"""The files that name the site and shard count of a node's data, and the nodes that hold each shard."""
+"""The files that name the site, shard count and node of the data, and the nodes that hold each shard."""
 
 import logging
 from pathlib import Path
+from typing import Annotated
 
 import msgspec
 
 from tenbridge.config import SiteEntry
 from tenbridge.files import write_atomically
+from tenbridge.protocol.feature_levels import gate_field
 from tenbridge.protocol.placement import SitePlacement
 from tenbridge.storage.state_file import StateFile
 
@@ -16,11 +18,15 @@ _FILE_NAME = "placement.json"
 
 
 class Placement(msgspec.Struct, frozen=True):
+    """Release 0.2.0 neither writes nor reads `node`."""
+
     site: str
     shard_count: int
+    node: Annotated[str, gate_field(2, is_ignorable=True)] = ""
 
     def __str__(self) -> str:
-        return f"site={self.site!r} with shard_count={self.shard_count}"
+        owner = f" on node={self.node!r}" if self.node else ""
+        return f"site={self.site!r} with shard_count={self.shard_count}{owner}"
 
 
 def read_placement(data_directory: Path) -> Placement | None:
@@ -48,6 +54,6 @@ def list_stored_shards(data_directory: Path) -> set[int]:
     }
 
 
-def record_placement(data_directory: Path, site: SiteEntry) -> None:
-    if (placement := Placement(site.name, site.shard_count)) != read_placement(data_directory):
+def record_placement(data_directory: Path, site: SiteEntry, node_name: str) -> None:
+    if (placement := Placement(site.name, site.shard_count, node_name)) != read_placement(data_directory):
         write_atomically(data_directory / _FILE_NAME, msgspec.json.encode(placement))

@@ -43,14 +43,23 @@ def check_placement(data_directory: Path, site: SiteEntry, node_name: str) -> No
         if shard < site.shard_count or any(_scan_ids(data_directory, shard))
     }
     hosted_shards = {shard for node in site.nodes if node.name == node_name for shard in node.shards}
-    if site.placement_revision or open_placement_file(data_directory).path.exists():
-        # The node deletes the shards that have moved, once their leaders confirm that.
-        hosted_shards |= stored_shards
     stored, expected = read_placement(data_directory), Placement(site.name, site.shard_count)
+    file = open_placement_file(data_directory)
+    if site.placement_revision or file.path.exists():
+        saved = (file.value or {}).get(site.name)
+        if saved and saved.revision >= site.placement_revision:
+            hosted_shards = set(saved.get_hosted_shards(node_name))
+        else:
+            saved = None
+        # The node deletes the shards that have moved, once their leaders confirm that. Without the owner's
+        # name, the directory is this node's if it has the shards that its own placement gives this node.
+        if (stored and stored.node) or saved is None or hosted_shards <= stored_shards:
+            hosted_shards |= stored_shards
     if stored is None:
         is_same = all(_fits_shard_count(data_directory, shard, site.shard_count) for shard in stored_shards)
     else:
-        is_same = stored == expected or not list_stored_shards(data_directory)
+        is_own = stored in (expected, Placement(site.name, site.shard_count, node_name))
+        is_same = is_own or not list_stored_shards(data_directory)
     if not (is_same and stored_shards <= hosted_shards):
         raise ConfigurationError(
             f"data_directory={data_directory} holds shards={sorted(list_stored_shards(data_directory))} of "
@@ -101,12 +110,13 @@ class PlacementRecorder:
     Create it before the shards are opened.
     """
 
-    def __init__(self, data_directory: Path, site: SiteClient, tasks: TaskSet) -> None:
+    def __init__(self, data_directory: Path, site: SiteClient, node_name: str, tasks: TaskSet) -> None:
         self._directory = data_directory
         self._site = site
         self._entry = site.entry
-        if not list_stored_shards(data_directory):
-            record_placement(data_directory, self._entry)
+        self._node_name = node_name
+        if read_placement(data_directory) or not list_stored_shards(data_directory):
+            record_placement(data_directory, self._entry, node_name)
         self._is_recorded = read_placement(data_directory) is not None
         tasks.run_periodically(
             self._confirm_placement,
@@ -120,5 +130,5 @@ class PlacementRecorder:
         histories = await self._site.call_all(READ_NODE_HISTORY, Empty(), CONFIRMATION_INTERVAL_S)
         shards = {shard for history in histories.values() for shard in history.initialized_shards}
         if shards == set(range(self._entry.shard_count)):
-            await asyncio.to_thread(record_placement, self._directory, self._entry)
+            await asyncio.to_thread(record_placement, self._directory, self._entry, self._node_name)
             self._is_recorded = True
