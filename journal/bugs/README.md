@@ -172,6 +172,7 @@ One file per bug, with its cause, fix and test.
 - [A leading coordinator that could not reach one bank blocked every cutover](leader-cut-off-from-one-site.md)
 - [A shard leader without the building weights blocked the cutover under writes](leader-without-building-weights.md)
 - [A leader without the active weights refused all puts](leader-without-weights.md)
+- [Legacy chunks outlived a write of their row](legacy-chunks-outlive-their-row.md)
 - [A restore skipped a case that had been deleted before the backup](legacy-loss-mark-blocks-restore.md)
 - [ONNX Runtime sent telemetry from hosts with case files](libraries-send-telemetry.md)
 - [`delete --ids-file` kept an id that `list` had escaped](listed-id-is-not-deleted.md)
@@ -201,6 +202,7 @@ One file per bug, with its cause, fix and test.
 - [A moved row keeps a shared chunk](moved-row-keeps-shared-chunk.md)
 - [A leader without room for a term segment blocked all puts](nearly-full-leader.md)
 - [The newest backup leaves a document whose case was deleted before it](newer-backup-omits-case-deletion.md)
+- [After a resize, a node deleted the shard in another node's directory](node-deletes-foreign-directory.md)
 - [One node's restart fails a round of three sites](node-restart-fails-round.md)
 - [Nodes that cannot call the leading coordinator fail every round](nodes-cannot-call-coordinator.md)
 - [A number beside a string in a filter list missed without a notice](number-beside-text-in-filter-list.md)

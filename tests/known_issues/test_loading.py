@@ -25,15 +25,6 @@ def test_case_deletion_keeps_a_caseless_row_of_an_earlier_release(start_cluster)
         assert client.read_documents(["7"])
 
 
-@pytest.mark.xfail(reason="legacy chunks are on several shards", raises=KnownIssueError, strict=True)
-def test_interrupted_migration_of_a_legacy_row_leaves_no_old_chunk():
-    site = MemorySite()
-    site.store_legacy_row("r", create_chunks("old", 3), {"case_id": "A"})
-    site.interrupt_load(1, {"id": "r", "text": "new", "private": True})
-    with detect_known_issue():
-        assert site.list_contents() == [("new", True)]
-
-
 @pytest.mark.xfail(reason="nothing relates the two rows", raises=KnownIssueError, strict=True)
 def test_private_row_with_a_new_id_and_a_new_text_is_not_shared():
     site = MemorySite()

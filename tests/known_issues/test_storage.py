@@ -3,7 +3,6 @@
 import pytest
 
 from tenbridge.protocol.documents import Document, TrainingPair
-from tenbridge.storage.chunk_links import link_replaced_records
 from tenbridge.storage.commands import AddPairsCommand
 from tests.erasure.test_references import read_erasure_state, save_draft, schedule_pass
 from tests.known_issues.support import SETTINGS, SINGLE_NODE, KnownIssueError, detect_known_issue
@@ -96,11 +95,3 @@ def test_erasure_between_a_draft_and_the_earlier_text_keeps_the_pairs(start_clus
     pair_count = cluster.create_client(role="admin").create_backup(tmp_path / "backup").pair_count
     with detect_known_issue():
         assert pair_count == 1
-
-
-@pytest.mark.xfail(reason="a put of a new id asks no other shard", raises=KnownIssueError, strict=True)
-def test_put_deletes_the_legacy_chunks_of_an_id_that_was_never_stored(tmp_path):
-    state = create_state(tmp_path)
-    put_documents(state, b"1", [("row#2", "left by an interrupted load")])
-    with detect_known_issue():
-        assert link_replaced_records(state.store, ["row"], is_deletion=False) == ["row"]

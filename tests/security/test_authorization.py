@@ -106,7 +106,7 @@ NODE_METHODS = {
         read_node_history announce_restore close_site verify_site_id search_shards_bulk cancel_backup
         add_access_request read_access_request list_access_requests list_requesters
         ping_node forward_call serve_forwarded_call find_continuation erase_references read_verified_positions
-        scan_watched_shard read_site_scope
+        scan_watched_shard read_site_scope delete_inherited_chunks
     """,
     "own_gateway": """
         add_watch delete_watch list_watches list_watch_events sync_poller await_watch update_lane

@@ -120,7 +120,7 @@ async def _run_services(
     if not list_stored_shards(directory):
         await follower.poll_all_nodes(config.site)
         await follower.save_placements()
-    PlacementRecorder(directory, network.get_site(config.site), tasks)
+    PlacementRecorder(directory, network.get_site(config.site), config.name, tasks)
     shards = LocalShards(network, consortium.get_site(config.site), directory, settings.lease_duration_s)
     budget = BackgroundBudget()
     # An erasure waits for snapshot transfers.
@@ -161,7 +161,7 @@ async def _run_services(
     backups = BackupService(network, shards, loss_guard, tasks)
     RestoreService(network, shards, control, documents, loss_guard, tasks)
     CaseDeletionService(network, shards, control)
-    LegacyChunkService(network, shards, DocumentLookupService(network, shards))
+    LegacyChunkService(network, shards, DocumentLookupService(network, shards), tasks)
     policy = PolicyService(network, shards, directory, tasks)
     SharingService(network, shards, tasks)
     SearchService(network, consortium, shards, control, policy, audit, budget)

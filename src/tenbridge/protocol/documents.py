@@ -211,6 +211,10 @@ LINK_CHUNKS = Method("link_chunks", LinkRequest, Empty, Caller.OWN_GATEWAY)
 DELETE_LEGACY_CHUNKS = Method(
     "delete_legacy_chunks", LegacyDeletionRequest, Empty, Caller.OWN_GATEWAY, bulk=True
 )
+# Spares the chunks that a client has put since the upgrade or the last import.
+DELETE_INHERITED_CHUNKS = Method(
+    "delete_inherited_chunks", LegacyDeletionRequest, Empty, Caller.OWN_NODE, bulk=True, since_level=2
+)
 DELETE_CASES = Method("delete_cases", DeleteCasesRequest, int, Caller.OWN_GATEWAY, bulk=True)
 LIST_CASE_DOCUMENTS = Method(
     "list_case_documents", CaseListRequest, CaseListReply, Caller.OWN_GATEWAY, bulk=True

@@ -98,6 +98,22 @@ class RelinkChunksCommand(BaseCommand, tag=66):
     digests: list[bytes]
 
 
+class CompleteLinksCommand(BaseCommand, tag=67):
+    """Every shard has linked its legacy chunks since this shard's `loss_generation` began."""
+
+    since_level = 2
+
+    loss_generation: int
+
+
+class FinishCleanupsCommand(BaseCommand, tag=68):
+    """The legacy chunks of the records that the entries up to `log_index` have written are deleted."""
+
+    since_level = 2
+
+    log_index: int
+
+
 class AddPairsCommand(BaseCommand, tag=3):
     key: bytes
     pairs: list[TrainingPair]
@@ -388,6 +404,8 @@ Command = (
     | LinkChunksCommand
     | UnlinkChunksCommand
     | RelinkChunksCommand
+    | CompleteLinksCommand
+    | FinishCleanupsCommand
     | StoreFeaturesCommand
     | RestoreDocumentsCommand
     | RestoreOriginsCommand

@@ -18,6 +18,7 @@ from tenbridge.node.state.shards import LocalShards, ShardReplica
 from tenbridge.protocol.data_loss import PolicyCopy
 from tenbridge.protocol.documents import Document
 from tenbridge.protocol.method import Empty, Identity
+from tenbridge.protocol.policy import READ_POLICY
 from tenbridge.protocol.restore import (
     AWAIT_CHUNK_LINKS,
     CONFIRM_OPEN_SITE,
@@ -81,12 +82,7 @@ class RestoreService:
         )
 
     async def _confirm_leader(self, shard: int) -> ShardReplica:
-        """Return the replica once it has applied every committed entry, and any loss has closed the site."""
-        replica = self._shards.get_replica(shard)
-        replica.require_leadership()
-        await replica.log.confirm_read()
-        replica.require_recorded_losses()
-        return replica
+        return await self._shards.get_replica(shard).confirm_leadership()
 
     async def _update_recovery(self, caller: Identity, request: RecoveryRequest) -> ShardReport:
         replica = await self._confirm_leader(request.shard)
@@ -180,6 +176,8 @@ class RestoreService:
 
     async def _await_chunk_links(self, caller: Identity, shard: int) -> Empty:
         replica = await self._confirm_leader(shard)
+        # A new closure repeats the job, and this node may not have heard of the caller's.
+        self._shards.learn_policy(await self._site.call_any(READ_POLICY, Empty(), CALL_TIMEOUT_S, 0))
         if replica.state.recovery.state.phase != "importing":
             await self._revived_chunks.link_parent_records(replica)
         return Empty()

@@ -6,7 +6,7 @@ import secrets
 from collections.abc import Callable, Mapping
 from functools import partial
 from pathlib import Path
-from typing import Any
+from typing import Any, Self
 
 import numpy as np
 
@@ -194,6 +194,13 @@ class ShardReplica:
             raise VersionNotReadyError(f"shard={self.shard} has not yet received a model")
         if self.may_have_unrecorded_loss:
             raise UnavailableError(f"shard={self.shard} may have lost acknowledged writes")
+
+    async def confirm_leadership(self) -> Self:
+        """Return once every committed entry is applied, and any loss has closed the site."""
+        self.require_leadership()
+        await self.log.confirm_read()
+        self.require_recorded_losses()
+        return self
 
     def require_writable(self) -> None:
         """Only the leader checks for a loss, because the logs of earlier releases have writes after one."""
