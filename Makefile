@@ -14,7 +14,9 @@ LOWEST_ENVIRONMENT := build/lowest-versions
 LOWEST_TESTS ?= tests/audit/test_audit_log.py \
 	tests/cli/test_commands.py::test_document_text_is_neither_markup_nor_escapes \
 	tests/cluster/test_certificates.py tests/encoder/test_loading.py tests/index/test_version_index.py \
-	tests/integrations tests/loading/test_extraction.py tests/loading/test_parquet.py tests/security/test_oidc.py \
+	tests/integrations tests/loading/test_extraction.py tests/loading/test_parquet.py \
+	tests/loading/test_emails.py tests/loading/test_pdf_files.py tests/loading/test_word_files.py \
+	tests/loading/test_workbooks.py tests/security/test_oidc.py \
 	tests/storage/test_database.py tests/training/test_secure_aggregation.py tests/transport tests/web
 
 .PHONY: install bytecode demo test test-lowest-versions test-sanitizers lint format schema release-schema

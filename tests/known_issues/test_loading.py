@@ -12,7 +12,8 @@ from tenbridge.protocol.documents import Document
 from tests.backup.test_running_restore import rewrite_pages
 from tests.known_issues.support import SETTINGS, SINGLE_NODE, KnownIssueError, detect_known_issue
 from tests.loading.memory_site import MemorySite, create_chunks
-from tests.loading.support import write_file
+from tests.loading.support import read_file, write_file
+from tests.loading.test_pdf_files import SCAN, draw_pdf
 
 
 @pytest.mark.xfail(reason="earlier releases did not mark such a row", raises=KnownIssueError, strict=True)
@@ -75,3 +76,25 @@ def test_api_deletes_an_unmarked_chunk_with_its_row(start_cluster, tmp_path):
     loader.delete_document("note")
     with detect_known_issue():
         assert not loader.read_documents(["note#2"])
+
+
+@pytest.mark.xfail(reason="an OCR layer lies under a picture too", raises=KnownIssueError, strict=True)
+def test_text_under_a_picture_is_not_shared(tmp_path):
+    def draw_page(canvas):
+        canvas.drawString(60, 700, "Informant: Ilona Varga")
+        canvas.drawImage(SCAN, 115, 690, 100, 30)
+
+    text, _ = read_file(tmp_path, ".pdf", draw_pdf(draw_page))
+    with detect_known_issue():
+        assert "Varga" not in text
+
+
+@pytest.mark.xfail(reason="a footer is text like any other", raises=KnownIssueError, strict=True)
+def test_footer_divides_no_name(tmp_path):
+    def draw_page(canvas):
+        canvas.drawString(60, 80, "Paid to Ilona")
+        canvas.drawString(280, 30, "Page 1")
+
+    text, _ = read_file(tmp_path, ".pdf", draw_pdf(draw_page, lambda each: each.drawString(60, 760, "Varga")))
+    with detect_known_issue():
+        assert "Ilona\nVarga" in text

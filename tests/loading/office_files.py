@@ -1,6 +1,7 @@
 """Writes PDF, DOCX, XLSX and e-mail files."""
 
 import io
+import re
 import zipfile
 from email.message import EmailMessage
 
@@ -65,4 +66,18 @@ def replace_in_archive(content, member, old, new):
             target.writestr(
                 name, source.read(name).replace(old, new) if name == member else source.read(name)
             )
+    return output.getvalue()
+
+
+def convert_to_strict(content):
+    """Use the namespaces and relationship types of Strict Open XML."""
+    pattern = re.compile(
+        rb"schemas\.openxmlformats\.org/(spreadsheetml|wordprocessingml|officeDocument)/2006/"
+    )
+    with (
+        zipfile.ZipFile(io.BytesIO(content)) as source,
+        zipfile.ZipFile(output := io.BytesIO(), "w") as target,
+    ):
+        for name in source.namelist():
+            target.writestr(name, pattern.sub(rb"purl.oclc.org/ooxml/\1/", source.read(name)))
     return output.getvalue()

@@ -33,3 +33,21 @@ def write_file(path, content):
     path.parent.mkdir(parents=True, exist_ok=True)
     path.write_bytes(content.encode() if isinstance(content, str) else content)
     return path
+
+
+def read_file_texts(tmp_path, files, warnings=None, **settings):
+    """Return the text or the rejection of each file, by its name without the suffix."""
+    for name, content in files.items():
+        write_file(tmp_path / name, content)
+    documents, rejections = map_input(
+        tmp_path, pytest.fail if warnings is None else warnings.append, **settings
+    )
+    return {each["id"]: each["text"] for each in documents}, {each.id: each.detail for each in rejections}
+
+
+def read_file(tmp_path, suffix, content, **settings):
+    """Return the text of one file, or `rejected: CAUSE`, and its warnings as one text."""
+    warnings = []
+    path = write_file(tmp_path / f"file{suffix}", content)
+    documents, rejections = map_input(path, warnings.append, **settings)
+    return documents[0]["text"] if documents else f"rejected: {rejections[0].detail}", "\n".join(warnings)

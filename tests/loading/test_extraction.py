@@ -20,7 +20,7 @@ from tests.loading.office_files import (
     create_xlsx,
     replace_in_archive,
 )
-from tests.loading.support import get_structural_error, map_input, write_file
+from tests.loading.support import get_structural_error, map_input, read_file_texts, write_file
 
 FORM_PDF = b"""%PDF-1.4
 1 0 obj <</Type /Catalog /Pages 2 0 R /AcroForm <</Fields [4 0 R] /NeedAppearances true>>>> endobj
@@ -31,16 +31,6 @@ FORM_PDF = b"""%PDF-1.4
 trailer <</Root 1 0 R>>
 %%EOF
 """
-
-
-def read_texts(tmp_path, files, warnings=None, **settings):
-    """Return the text or the rejection of each file, by its name without the suffix."""
-    for name, content in files.items():
-        write_file(tmp_path / name, content)
-    documents, rejections = map_input(
-        tmp_path, pytest.fail if warnings is None else warnings.append, **settings
-    )
-    return {each["id"]: each["text"] for each in documents}, {each.id: each.detail for each in rejections}
 
 
 def add_word_features(document):
@@ -54,7 +44,7 @@ def add_word_features(document):
 
 
 def test_each_format_gives_its_text(tmp_path):
-    texts, rejections = read_texts(
+    texts, rejections = read_file_texts(
         tmp_path,
         {
             "pages.PDF": create_pdf("Zoë paid\nin cash", "", "Second page"),
@@ -85,7 +75,7 @@ def test_email_gives_its_headers_body_and_attachments(tmp_path):
     message.add_attachment(create_pdf(SCANNED_PAGE), "application", "pdf", filename="passport.pdf")
     message.add_attachment(create_email("<p>First\nline</p>Second", subtype="html"))
     warnings = []
-    texts, _ = read_texts(tmp_path, {"mail.eml": bytes(message)}, warnings)
+    texts, _ = read_file_texts(tmp_path, {"mail.eml": bytes(message)}, warnings)
     headers = "From: Zoë Müller <zoe@north.example>\nTo: aml@south.example\nSubject: Rückfrage 81"
     assert texts["mail"].split("\n\n") == [
         headers,
@@ -128,7 +118,7 @@ def test_unreadable_file_is_rejected_alone_with_its_cause(tmp_path, monkeypatch)
         "mislabelled.eml": (b"From: a@north.example\n\nM\xfcller", "charset='utf-8'"),
     }
     files = {name: content for name, (content, _) in cases.items()} | {"valid.pdf": create_pdf("Valid")}
-    texts, rejections = read_texts(tmp_path, files)
+    texts, rejections = read_file_texts(tmp_path, files)
     assert texts == {"valid": "Valid"}
     for name, (_, expected_cause) in cases.items():
         assert expected_cause in rejections[name.partition(".")[0]]
@@ -136,7 +126,10 @@ def test_unreadable_file_is_rejected_alone_with_its_cause(tmp_path, monkeypatch)
 
 def test_other_pages_of_a_partly_scanned_file_load_on_request(tmp_path):
     files, warnings = {"mixed.pdf": create_pdf("Cover letter", SCANNED_PAGE)}, []
-    assert read_texts(tmp_path, files, warnings, allow_scanned_pages=True) == ({"mixed": "Cover letter"}, {})
+    assert read_file_texts(tmp_path, files, warnings, allow_scanned_pages=True) == (
+        {"mixed": "Cover letter"},
+        {},
+    )
     assert "[2]" in warnings[0]
 
 

@@ -20,6 +20,7 @@ from tenbridge.loading.options import (
     MIN_CHUNK_SIZE,
     DateOrder,
     DecimalSeparator,
+    HiddenContent,
     InputFormat,
     LegacyChunks,
     LoadOptions,
@@ -138,6 +139,12 @@ def load_files(
     allow_scanned_pages: Annotated[
         bool, Option("--allow-scanned-pages", help="Load the other pages of a partly scanned PDF.")
     ] = False,
+    hidden_content: Annotated[
+        HiddenContent | None,
+        Option(
+            help="What to do with what a file's viewer hides. Default: refuse a table, and skip in a text."
+        ),
+    ] = None,
     training_pairs: Annotated[
         bool, Option("--training-pairs", help="Rows are training pairs: query and document_id.")
     ] = False,
@@ -176,6 +183,7 @@ def load_files(
         sheets=tuple(sheet or ()),
         workbooks_as_text=workbooks_as_text,
         allow_scanned_pages=allow_scanned_pages,
+        hidden_content=hidden_content,
         expected_row_count=expect_rows,
         default_flag=None if default_flag is None else default_flag == _Flag.TRUE,
         training_pairs=training_pairs,

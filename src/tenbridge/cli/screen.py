@@ -15,7 +15,7 @@ from tenbridge.cli.output import create_console, escape_controls, print_diagnost
 from tenbridge.cli.search_options import SitesOption
 from tenbridge.files import require_replaceable_output, write_atomically
 from tenbridge.limits import MAX_TIMEOUT_MS
-from tenbridge.loading.options import InputFormat, LoadOptions, Quoting, normalize_name
+from tenbridge.loading.options import HiddenContent, InputFormat, LoadOptions, Quoting, normalize_name
 
 if TYPE_CHECKING:
     from tenbridge.screening.customers import Customer
@@ -88,6 +88,7 @@ def screen_customers(
         quoting=quoting,
         allow_ragged_rows=allow_ragged_rows,
         skip_footer=skip_footer,
+        hidden_content=HiddenContent.LOAD,
         id_column=columns[0],
         text_columns=columns,
         identifier_columns=tuple(identifier_columns),

@@ -12,6 +12,7 @@ from tenbridge.loading.headers import Header, RepeatedHeaderDetector, find_heade
 from tenbridge.loading.options import LoadOptions, Quoting
 from tenbridge.loading.records import DUMP_DELIMITERS, read_records
 from tenbridge.loading.rows import InputFile, MalformedInputError, Row, check_columns
+from tenbridge.loading.title_rows import TitleFlagDetector, report_skipped_table
 from tenbridge.loading.values import BOOLEANS
 
 MAX_HEADER_LINE = 50
@@ -38,6 +39,7 @@ def read_csv(
     csv.field_size_limit(MAX_BODY_BYTES)
     header = find_header(file, first_lines, options)
     check_columns(file, header.last_line, header.columns, options)
+    report_skipped_table(header, on_warning)
     body = first_lines[header.last_line :]
     if body and _HEADER_UNDERLINE.fullmatch(body[0]):
         body[0] = "\n"
@@ -52,6 +54,7 @@ def _read_rows(
 ) -> Iterator[Row]:
     columns, id_index = header.columns, header.id_index
     headers = RepeatedHeaderDetector(header, options.private_name)
+    titles = TitleFlagDetector(header, options)
     widths = _WidthValidator(header, options.allow_ragged_rows)
     fragments = None
     if header.private_index is not None and options.quoting != Quoting.STANDARD:
@@ -67,6 +70,8 @@ def _read_rows(
             _check_last_row(number, cells, record_lines[-1], header)
         if len(cells) != widths.confirmed_width:
             widths.check_row(number, cells)
+        if titles.suspect_columns:
+            titles.check_row(number, cells)
         if fragments:
             fragments.check_row(number, line, cells)
         values = {name: cell or None for name, cell in zip_longest(columns, cells, fillvalue="")}

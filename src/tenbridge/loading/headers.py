@@ -28,6 +28,7 @@ class Header:
         self.columns = [normalize_name(cell) for cell in cells]
         self.delimiter = delimiter
         self.last_line = last_line
+        self.title_rows: list[list[str]] = []
         indexes = {name: index for index, name in enumerate(self.columns) if name}
         self.min_width = max(indexes.values(), default=0) + 1
         self.text_index = min(indexes.get(name, 0) for name in options.text_names)
@@ -73,11 +74,22 @@ def find_header(file: InputFile, lines: list[str], options: LoadOptions) -> Head
                 header = Header(file.name, next(reader, []), delimiter, index + reader.line_num, options)
                 missing_count = len(options.find_missing_columns([*header.columns, *file.partitions]))
                 if missing_count == 0:
+                    header.title_rows = [
+                        _split_title(line, delimiter, lines[index]) for line in lines[:index]
+                    ]
                     return header
                 candidates.append(((missing_count, sum(map(bool, header.columns)) < 2), header))
     if not candidates:
         raise MalformedInputError(file.name, 1, "the header has an unbalanced quote")
     return min(candidates, key=lambda candidate: candidate[0])[1]
+
+
+def _split_title(line: str, delimiter: str, header_line: str) -> list[str]:
+    """A title is prose if only it has a space after each delimiter."""
+    spaced_delimiter = f"{delimiter} "
+    if spaced_delimiter not in header_line and line.count(spaced_delimiter) == line.count(delimiter):
+        return [line.strip()]
+    return [cell.strip() for cell in next(csv.reader([line], delimiter=delimiter, skipinitialspace=True), [])]
 
 
 class RepeatedHeaderDetector:

@@ -10,6 +10,8 @@ from tenbridge.loading.rows import Row, read_nested_fields
 
 # What a spreadsheet makes of a long number, after dropping its last digits.
 _ROUNDED_NUMBER = re.compile(r"-?\d([.,]\d+)?[Ee]\+\d+")
+# The result of a failed formula in any language, such as `#REF!`, or a number that is wider than its column.
+_ERROR_VALUE = re.compile(r"#\W?[^\W\d_][\w/]{1,20}[!?]|#N/?[ABDV]|#GETTING_DATA|#{3,}|Err:5\d\d")
 # Either a zero fraction, or a group of thousands.
 WHOLE_THOUSANDS = re.compile(r"([1-9]\d{0,2})\.000")
 _ZERO_FRACTION = re.compile(r"(?![1-9]\d{0,2}\.000$)(-?\d+)\.0+")
@@ -77,6 +79,13 @@ def get_case_value(row: Row, name: str) -> object:
     )
 
 
+def check_cell(name: str, value: str) -> str:
+    """Raise ValueError for a spreadsheet's error value, which would replace a stored text or join rows."""
+    if value.startswith(("#", "Err:")) and value != "#N/A" and _ERROR_VALUE.fullmatch(value.rstrip()):
+        raise ValueError(f"{name}={value!r} is the error value of a spreadsheet; correct its formula")
+    return value
+
+
 def is_within_id_limit(document_id: str) -> bool:
     return len(document_id.encode(errors="replace")) <= MAX_ID_BYTES
 
@@ -95,7 +104,7 @@ def _format_identifier(name: str, value: object) -> str:
         raise ValueError(
             f"{name}={reprlib.repr(value)} was rounded by a spreadsheet; export that column as text"
         )
-    return _check_size(name, value)
+    return _check_size(name, check_cell(name, value))
 
 
 def _check_size(name: str, value: str) -> str:

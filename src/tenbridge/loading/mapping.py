@@ -9,7 +9,7 @@ from msgspec import Struct
 
 from tenbridge.loading.dates import parse_date
 from tenbridge.loading.flag_columns import MisplacedFlagFinder
-from tenbridge.loading.identifiers import read_case_id, read_row_id
+from tenbridge.loading.identifiers import check_cell, read_case_id, read_row_id
 from tenbridge.loading.options import LoadOptions, normalize_name
 from tenbridge.loading.rows import MalformedInputError, Row
 from tenbridge.loading.values import (
@@ -63,6 +63,11 @@ class RowMapper:
         options, values = self._options, row.values
         mapped_row = MappedRow(row, error=row.defect)
         if not options.training_pairs:
+            if row.has_merged_id:
+                mapped_row.error = (
+                    f"the {options.id_name} cell is merged with the row above, which this row would replace; "
+                    "give each row its own id, or select that column with --case-id"
+                )
             mapped_row.private = self._read_private_flag(row)
             try:
                 mapped_row.case_id = read_case_id(row, options.case_name, options.decimal_separator)
@@ -87,14 +92,14 @@ class RowMapper:
     def _read_text(self, values: dict[str, Any]) -> str:
         names = self._options.text_names
         if len(names) == 1 and type(text := values.get(names[0])) is str and text.strip():
-            return text
+            return check_cell(names[0], text)
         parts = []
         for name in names:
             value = values.get(name)
             if isinstance(value, dict | list | bytes):
                 raise ValueError(f"{name} has type={type(value).__name__}; expected a string")
             if value is not None and str(value).strip():
-                parts.append(str(value))
+                parts.append(check_cell(name, str(value)))
         return _require_value("\n\n".join(parts), " or ".join(self._options.text_names))
 
     def _read_metadata(self, row: Row) -> dict[str, Any]:

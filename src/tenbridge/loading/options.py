@@ -37,6 +37,11 @@ class LegacyChunks(StrEnum):
     KEEP = "keep"
 
 
+class HiddenContent(StrEnum):
+    SKIP = "skip"
+    LOAD = "load"
+
+
 class DateOrder(StrEnum):
     DAY_FIRST = "dmy"
     MONTH_FIRST = "mdy"
@@ -65,6 +70,7 @@ class LoadOptions:
     sheets: tuple[str, ...] = ()
     workbooks_as_text: bool = False
     allow_scanned_pages: bool = False
+    hidden_content: HiddenContent | None = None
     expected_row_count: int | None = None
     default_flag: bool | None = None
     training_pairs: bool = False

@@ -1,6 +1,5 @@
 """Turns files and directories into one stream of rows, in the same order on every run."""
 
-import codecs
 import gzip
 import io
 import sys
@@ -24,6 +23,7 @@ from tenbridge.loading.directories import (
     read_partitions,
     remove_gzip_suffix,
 )
+from tenbridge.loading.extraction.charsets import find_marked_encoding
 from tenbridge.loading.extraction.process import Extractor
 from tenbridge.loading.identifiers import get_case_value
 from tenbridge.loading.json_lines import read_json_lines
@@ -34,14 +34,6 @@ from tenbridge.loading.values import BOOLEANS
 
 MAX_ROW_CHARACTERS = MAX_BODY_BYTES
 
-# The little-endian mark of UTF-32 starts with that of UTF-16, so it comes first.
-_ENCODINGS_BY_MARK = {
-    codecs.BOM_UTF8: "utf-8-sig",
-    codecs.BOM_UTF32_LE: "utf-32",
-    codecs.BOM_UTF32_BE: "utf-32",
-    codecs.BOM_UTF16_LE: "utf-16",
-    codecs.BOM_UTF16_BE: "utf-16",
-}
 _WORKBOOK_SIGNATURES = (b"PK\x03\x04", b"\xd0\xcf\x11\xe0")
 
 
@@ -185,9 +177,7 @@ def _select_encoding(file: InputFile, prefix: bytes, options: LoadOptions) -> st
     if prefix.startswith(_WORKBOOK_SIGNATURES):
         cause = "the file is an Office document or a ZIP archive; save it as XLSX or DOCX, with that suffix"
         raise MalformedInputError(file.name, 0, cause)
-    return next(
-        (name for mark, name in _ENCODINGS_BY_MARK.items() if prefix.startswith(mark)), options.encoding
-    )
+    return find_marked_encoding(prefix) or options.encoding
 
 
 def _add_partitions(row: Row, file: InputFile, options: LoadOptions) -> None:

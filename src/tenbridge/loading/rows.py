@@ -35,6 +35,7 @@ class Row(Struct, gc=False):
     `defect` says why a row is rejected whose id and flag are known.
     `padded_id` is the CSV cell before its padding was dropped. Other formats keep it.
     `directory_index` is that of the directory argument that holds the row.
+    `has_merged_id` says that the id cell also spans the row above.
     """
 
     file: str
@@ -45,6 +46,7 @@ class Row(Struct, gc=False):
     defect: str | None = None
     padded_id: str | None = None
     directory_index: int | None = None
+    has_merged_id: bool = False
 
 
 class Rejection(Struct, frozen=True):

@@ -45,7 +45,8 @@ bool is_name_gap(const Word *word) {
     for (const uint32_t *next = get_gap(word); next < word->characters; next++) {
         line_count += *next == '\n';
         bool is_allowed = *next == '.' ? word->separator == '.' || word[-1].length <= MAX_ABBREVIATION_LENGTH || is_title(word - 1)
-                          : *next < 0x80 ? is_any_of(*next, WHITESPACE) || is_any_of(*next, ",-'`\"/_&()|")
+                          : *next == '>' ? line_count == 1 /* the quote mark of a reply */
+                          : *next < 0x80 ? is_any_of(*next, WHITESPACE) || is_any_of(*next, ",-'`\"/_&()|*")
                                          : *next != IDEOGRAPHIC_FULL_STOP;
         if (!is_allowed) return false;
     }

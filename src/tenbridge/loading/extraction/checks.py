@@ -1,16 +1,13 @@
 """What the readers of all formats refuse."""
 
-import io
-import zipfile
+import signal
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 
 from tenbridge.limits import MAX_RECORD_BYTES
-from tenbridge.loading.extraction.messages import MAX_EXPANDED_BYTES, UnreadableFileError
+from tenbridge.loading.extraction.messages import UnreadableFileError
 from tenbridge.loading.options import InputFormat
 
-# An encrypted DOCX or XLSX file has the container of the older Office formats.
-_COMPOUND_FILE_SIGNATURE = b"\xd0\xcf\x11\xe0"
 _MAX_DETAIL_CHARACTERS = 200
 
 
@@ -28,18 +25,10 @@ def report_damage(input_format: InputFormat) -> Iterator[None]:
         ) from error
 
 
-def open_office_archive(content: bytes, input_format: InputFormat) -> zipfile.ZipFile:
-    if content.startswith(_COMPOUND_FILE_SIGNATURE):
-        raise UnreadableFileError(
-            f"the file is encrypted, or has an older Office format; save it as {input_format.upper()} "
-            "without a password"
-        )
-    archive = zipfile.ZipFile(io.BytesIO(content))
-    if (size := sum(member.file_size for member in archive.infolist())) > MAX_EXPANDED_BYTES:
-        raise UnreadableFileError(
-            f"the file expands to {size} bytes, above the limit of {MAX_EXPANDED_BYTES}"
-        )
-    return archive
+def restart_cpu_timer() -> None:
+    """The worker's timer has the limit as its interval. In another process, this has no effect."""
+    _, limit_s = signal.getitimer(signal.ITIMER_PROF)
+    signal.setitimer(signal.ITIMER_PROF, limit_s, limit_s)
 
 
 def join_parts(parts: Iterable[str], separator: str) -> str:

@@ -2,12 +2,13 @@
 
 from msgspec import Struct
 
-from tenbridge.loading.options import InputFormat
+from tenbridge.loading.options import HiddenContent, InputFormat
 
 MAX_FILE_BYTES = 128 * 1024 * 1024
 MAX_MEMORY_BYTES = 1024 * 1024 * 1024
-# For one file, or one `SheetRows` of a workbook.
+# For one file, or one `SheetRows` of a workbook, or `PAGES_PER_TIME_LIMIT` pages of a PDF.
 MAX_CPU_TIME_S = 30
+PAGES_PER_TIME_LIMIT = 32
 # Of the members of a ZIP archive, and of the cells of a workbook, which may repeat one stored text.
 MAX_EXPANDED_BYTES = 1024 * 1024 * 1024
 
@@ -26,13 +27,31 @@ class Request(Struct, frozen=True):
     is_table: bool = False
     sheets: tuple[str, ...] = ()
     allows_scanned_pages: bool = False
+    hidden_content: HiddenContent | None = None
+    encoding: str = "utf-8"
+
+
+class SheetRow(Struct, omit_defaults=True, gc=False):
+    """Indexes refer to `cells`. A merged range copies its value from the left and from above.
+
+    `unformatted_numbers` holds the values of the cells whose format has added separators.
+    """
+
+    number: int
+    cells: list[Cell]
+    is_hidden: bool = False
+    hidden_indexes: list[int] = []
+    left_copy_indexes: list[int] = []
+    upper_copy_indexes: list[int] = []
+    unformatted_numbers: dict[int, int] = {}
 
 
 class SheetRows(Struct, frozen=True, tag=True):
-    """Rows that are not empty, with their numbers. Further replies follow."""
+    """Rows that are not empty. Further replies follow."""
 
     sheet: str
-    rows: list[tuple[int, list[Cell]]]
+    rows: list[SheetRow]
+    is_hidden: bool
 
 
 class Completion(Struct, tag=True):

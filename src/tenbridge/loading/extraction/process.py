@@ -25,7 +25,7 @@ from tenbridge.loading.extraction.messages import (
 from tenbridge.loading.options import InputFormat, LoadOptions
 from tenbridge.loading.rows import InputFile, MalformedInputError
 
-_LIBRARIES = {InputFormat.PDF: "pypdfium2", InputFormat.DOCX: "docx", InputFormat.XLSX: "openpyxl"}
+_LIBRARIES = {InputFormat.PDF: "pypdfium2", InputFormat.DOCX: "lxml", InputFormat.XLSX: "openpyxl"}
 _decode_reply = msgspec.msgpack.Decoder(Reply).decode
 
 
@@ -69,7 +69,15 @@ class Extractor:
         if len(content := stream.read(MAX_FILE_BYTES + 1)) > MAX_FILE_BYTES:
             raise MalformedInputError(file.name, 0, f"the file exceeds the limit of {MAX_FILE_BYTES} bytes")
         options = self._options
-        request = Request(input_format, content, is_table, options.sheets, options.allow_scanned_pages)
+        request = Request(
+            input_format,
+            content,
+            is_table,
+            options.sheets,
+            options.allow_scanned_pages,
+            options.hidden_content,
+            options.encoding,
+        )
         process, connection = self._child = self._child or self._start_process()
         try:
             connection.send_bytes(msgspec.msgpack.encode(request))

@@ -1,127 +1,231 @@
 """Reads the cells of an XLSX file as a spreadsheet program shows them."""
 
 import datetime
-import io
 import re
 from collections.abc import Iterator
 from decimal import Decimal
+from functools import lru_cache
 from itertools import islice
-from typing import IO, Any
-from xml.parsers import expat
+from typing import Any
 
-import openpyxl
-from openpyxl.utils.cell import range_boundaries
+from openpyxl.cell.text import Text
+from openpyxl.reader.excel import ExcelReader
+from openpyxl.xml.constants import SHARED_STRINGS, SHEET_MAIN_NS
+from openpyxl.xml.functions import iterparse
 
-from tenbridge.loading.extraction.checks import open_office_archive, report_damage
-from tenbridge.loading.extraction.messages import MAX_EXPANDED_BYTES, Cell, SheetRows, UnreadableFileError
+from tenbridge.loading.extraction.checks import report_damage
+from tenbridge.loading.extraction.messages import (
+    MAX_EXPANDED_BYTES,
+    Cell,
+    SheetRow,
+    SheetRows,
+    UnreadableFileError,
+)
+from tenbridge.loading.extraction.office import (
+    is_true,
+    open_office_archive,
+    parse_part,
+    read_drawing_lines,
+    read_relationships,
+)
+from tenbridge.loading.extraction.omissions import Omissions
+from tenbridge.loading.extraction.sheet_layout import CellRange, scan_sheet
 from tenbridge.loading.options import InputFormat
 
 ROWS_PER_REPLY = 256
-_ZERO_PADDED_FORMAT = re.compile(r"00+")
+_CHARACTER_ESCAPE = re.compile(r"_x([0-9A-Fa-f]{4})_")
+# A digit, a literal text, or a colour or locale. Any other token makes the format one of a quantity.
+_FORMAT_TOKEN = re.compile(r'(0)|"([^"]*)"|\\(.)|([-+ ():/])|\[[^]<>=]*\]|(.)')
+_EMPTY_FORMAT = re.compile(r";;;+")
 
-# The first column, first row, last column and last row, counted from 1.
-_Range = tuple[int, int, int, int]
+
+class _Workbook(ExcelReader):  # type: ignore[misc]
+    def __init__(self, content: bytes) -> None:
+        super().__init__(
+            open_office_archive(content, InputFormat.XLSX).fp,
+            read_only=True,
+            data_only=True,
+            keep_links=False,
+        )
+        self.read()
+        root = parse_part(self.archive, self.parser.workbook_part_name)
+        self.sheet_parts = {sheet.name: each.target for sheet, each in self.parser.find_sheets()}
+        self.hidden_names = {sheet.name for sheet in self.parser.sheets if sheet.state != "visible"}
+        # openpyxl skips a sheet whose namespace or part it does not find.
+        if not 0 < len(self.wb.sheetnames) == len(root.findall("{*}sheets/{*}sheet")):
+            raise ValueError("a sheet of the workbook is missing")
+        # openpyxl has other defaults for these attributes than the standard.
+        settings: dict[str, str] = next((each.attrib for each in root.iterchildren("{*}calcPr")), {})
+        self.is_calculated = (
+            not is_true(settings.get("fullCalcOnLoad"))
+            and is_true(settings.get("calcCompleted", "true"))
+            and (settings.get("calcMode") != "manual" or is_true(settings.get("calcOnSave", "true")))
+        )
+        self._size = 0
+
+    def read_strings(self) -> None:
+        """openpyxl would remove `_x005F_`, which tells the text `_x000D_` from the escape."""
+        if (part := self.package.find(SHARED_STRINGS)) is not None:
+            with self.archive.open(part.PartName[1:]) as source:
+                for _, element in iterparse(source):
+                    if element.tag == f"{{{SHEET_MAIN_NS}}}si":
+                        self.shared_strings.append(Text.from_tree(element).content)
+                        element.clear()
+
+    def select_names(self, names: tuple[str, ...]) -> list[str]:
+        """A sheet that `names` selects no longer counts as hidden."""
+        if absent_names := [name for name in names if name not in self.sheet_parts]:
+            raise UnreadableFileError(
+                f"no sheet is named {absent_names[0]!r}; the sheets are {list(self.sheet_parts)}"
+            )
+        self.hidden_names -= set(names)
+        return list(dict.fromkeys(names or self.sheet_parts))
+
+    def read_batches(self, name: str) -> Iterator[SheetRows]:
+        if (sheet := self.wb[name]) in self.wb.chartsheets:
+            return
+        rows = _read_rows(sheet, self.is_calculated)
+        while batch := list(islice(rows, ROWS_PER_REPLY)):
+            self._size += sum([len(cell) if type(cell) is str else 1 for row in batch for cell in row.cells])
+            if self._size > MAX_EXPANDED_BYTES:
+                raise UnreadableFileError(f"the cells exceed the limit of {MAX_EXPANDED_BYTES} characters")
+            yield SheetRows(name, batch, name in self.hidden_names)
 
 
 def read_sheets(content: bytes, names: tuple[str, ...]) -> Iterator[SheetRows]:
     """Hidden sheets and rows are read too, because they may hold the private version of a row."""
     with report_damage(InputFormat.XLSX):
-        open_office_archive(content, InputFormat.XLSX)
-        workbook = openpyxl.load_workbook(
-            io.BytesIO(content), read_only=True, data_only=True, keep_links=False
-        )
-        sheets, size = {sheet.title: sheet for sheet in workbook.worksheets}, 0
-        if absent_names := [name for name in names if name not in sheets]:
-            raise UnreadableFileError(f"no sheet is named {absent_names[0]!r}; the sheets are {list(sheets)}")
-        for name in dict.fromkeys(names or sheets):
-            rows = _read_rows(sheets[name])
-            while batch := list(islice(rows, ROWS_PER_REPLY)):
-                size += sum([len(cell) if type(cell) is str else 1 for _, cells in batch for cell in cells])
-                if size > MAX_EXPANDED_BYTES:
-                    raise UnreadableFileError(
-                        f"the cells exceed the limit of {MAX_EXPANDED_BYTES} characters"
-                    )
-                yield SheetRows(name, batch)
+        workbook = _Workbook(content)
+        for name in workbook.select_names(names):
+            yield from workbook.read_batches(name)
 
 
-def list_lines(content: bytes, names: tuple[str, ...]) -> Iterator[str]:
-    """Yield each sheet's name, and then its rows."""
-    name = None
-    for reply in read_sheets(content, names):
-        if reply.sheet != name:
-            yield (name := reply.sheet)
-        for _, cells in reply.rows:
-            yield " | ".join(str(cell) for cell in cells if cell is not None)
+def list_lines(content: bytes, names: tuple[str, ...], omissions: Omissions) -> Iterator[str]:
+    """Yield the name of each sheet with content, and then its rows and the text of its shapes."""
+    workbook = _Workbook(content)
+    for name in workbook.select_names(names):
+        for index, line in enumerate(_list_sheet_lines(workbook, name, omissions)):
+            text = line if index else f"{name}\n{line}"
+            is_hidden = name in workbook.hidden_names
+            yield omissions.filter_hidden_text(text, f"sheet={name!r}") if is_hidden else text
 
 
-def _read_rows(sheet: Any) -> Iterator[tuple[int, list[Cell]]]:
+def _list_sheet_lines(workbook: _Workbook, name: str, omissions: Omissions) -> Iterator[str]:
+    for batch in workbook.read_batches(name):
+        for row in batch.rows:
+            texts = ["" if cell is None else str(cell) for cell in row.cells]
+            for index in row.left_copy_indexes:
+                texts[index] = ""
+            for index in range(len(texts)) if row.is_hidden else row.hidden_indexes:
+                texts[index] = omissions.filter_hidden_text(texts[index], f"cells of sheet={name!r}")
+            yield " | ".join(filter(None, texts))
+    archive = workbook.archive
+    for kind, part in read_relationships(archive, workbook.sheet_parts[name]).values():
+        if kind == "comments":
+            for comment in parse_part(archive, part).iter("{*}comment"):
+                text = "".join(each.text or "" for each in comment.iter("{*}t"))
+                yield omissions.filter_hidden_text(text, f"notes of sheet={name!r}")
+        elif kind in ("oleObject", "package"):
+            omissions.add_warning(f"the embedded object {part!r} is not loaded")
+        elif kind == "drawing":
+            for shape in parse_part(archive, part):
+                text = "\n".join(read_drawing_lines(shape))
+                is_hidden = any(is_true(each.get("hidden")) for each in shape.iter("{*}cNvPr"))
+                yield omissions.filter_hidden_text(text, f"shapes of sheet={name!r}") if is_hidden else text
+            for drawing_kind, drawing_part in read_relationships(archive, part).values():
+                if drawing_kind in ("chart", "chartEx", "diagramData"):
+                    yield from read_drawing_lines(parse_part(archive, drawing_part))
+                elif drawing_kind == "image":
+                    omissions.add_warning(f"the text of pictures in sheet={name!r} is not loaded")
+
+
+def _read_rows(sheet: Any, is_calculated: bool) -> Iterator[SheetRow]:
     """Every cell of a merged range has its value, so one flag may apply to several rows."""
     with sheet._get_source() as source:
-        pending_ranges = sorted(_scan_sheet(sheet.title, source), key=lambda each: each[1], reverse=True)
+        layout = scan_sheet(sheet.title, source, is_calculated=is_calculated)
+    pending_ranges = sorted(layout.merged_ranges, key=lambda each: each[1], reverse=True)
     # The stated dimensions are often wrong, and would cut off rows.
     sheet.reset_dimensions()
-    merged_values: dict[_Range, Cell] = {}
-    for number, row in enumerate(sheet.iter_rows(), 1):
-        cells = list(map(_convert_cell, row))
+    has_custom_formats = bool(sheet.parent._number_formats)
+    merged_values: dict[CellRange, Cell] = {}
+    for number, source_cells in enumerate(sheet.iter_rows(), 1):
+        row = SheetRow(
+            number, [_convert_value(cell.value) for cell in source_cells], number in layout.hidden_rows
+        )
+        cells = row.cells
+        if has_custom_formats:
+            _apply_formats(row, source_cells)
         while pending_ranges and pending_ranges[-1][1] <= number:
             merged = pending_ranges.pop()
-            if merged[0] <= len(cells) and cells[merged[0] - 1] is not None:
-                merged_values[merged] = cells[merged[0] - 1]
+            merged_values[merged] = cells[merged[0] - 1] if merged[0] <= len(cells) else None
         if merged_values:
             merged_values = {each: value for each, value in merged_values.items() if each[3] >= number}
+        if cells.count(None) == len(cells):
+            continue
+        for merged, value in merged_values.items():
+            _fill_range(row, merged, value)
+        if layout.hidden_column_indexes:
+            row.hidden_indexes += [
+                index
+                for index, cell in enumerate(cells)
+                if cell is not None and index in layout.hidden_column_indexes
+            ]
         if cells.count(None) < len(cells):
-            for (first, _, last, _), value in merged_values.items():
-                cells += [None] * (last - len(cells))
-                cells[first - 1 : last] = [value] * (last - first + 1)
-            yield number, cells
+            yield row
 
 
-def _scan_sheet(name: str, source: IO[bytes]) -> list[_Range]:
-    """Return the merged ranges, and refuse a formula without a result. A streaming openpyxl shows neither."""
-    ranges: list[Any] = []
-    cell: dict[str, str] = {}
-    parser = expat.ParserCreate()
-
-    def start_element(tag: str, attributes: dict[str, str]) -> None:
-        nonlocal cell
-        if (tag := tag.rpartition(":")[2]) == "c":
-            cell = attributes
-        elif tag == "f" and cell.get("t", "n") == "n" and cell:
-            parser.EndElementHandler = end_formula_element
-        elif tag == "v" and parser.EndElementHandler:
-            parser.CharacterDataHandler = accept_result
-        elif tag == "mergeCell":
-            ranges.append(range_boundaries(attributes["ref"]))
-        elif tag == "extLst":
-            cell = {}
-
-    def accept_result(text: str) -> None:
-        parser.EndElementHandler = parser.CharacterDataHandler = None
-
-    def end_formula_element(tag: str) -> None:
-        if tag.rpartition(":")[2] == "c":
-            raise UnreadableFileError(
-                f"cell {cell.get('r')} of sheet={name!r} is a formula without a stored result; "
-                "open the file in a spreadsheet program and save it"
-            )
-
-    parser.StartElementHandler = start_element
-    parser.ParseFile(source)
-    return ranges
+def _fill_range(row: SheetRow, merged: CellRange, value: Cell) -> None:
+    first_column, first_row, last_column, _ = merged
+    stop = min(last_column, len(row.cells)) if value is None else last_column
+    row.cells += [None] * (stop - len(row.cells))
+    for index in range(first_column - 1, stop):
+        row.cells[index] = value
+        if value is not None and index >= first_column:
+            row.left_copy_indexes.append(index)
+        if value is not None and row.number > first_row:
+            row.upper_copy_indexes.append(index)
 
 
-def _convert_cell(cell: Any) -> Cell:
-    value = cell.value
+def _apply_formats(row: SheetRow, source_cells: Any) -> None:
+    for index, value in enumerate(row.cells):
+        if value is None or (number_format := source_cells[index].number_format) == "General":
+            continue
+        if _EMPTY_FORMAT.fullmatch(number_format):
+            row.hidden_indexes.append(index)
+        elif type(value) is int and value >= 0 and (literals := _split_padded_format(number_format)):
+            digits = str(value).zfill(digit_count := len(literals) - 1)
+            groups = [digits[: len(digits) - digit_count + 1], *digits[len(digits) - digit_count + 1 :], ""]
+            row.cells[index] = "".join(map("".join, zip(literals, groups, strict=True))).strip()
+            if number_format.strip("0"):
+                row.unformatted_numbers[index] = value
+
+
+@lru_cache(maxsize=1_024)
+def _split_padded_format(number_format: str) -> list[str] | None:
+    """Return the texts around the zeros of a format such as `000-00-0000`, which pads an identifier."""
+    literals = [""]
+    for zero, *texts, other in _FORMAT_TOKEN.findall(number_format):
+        if other == ";":
+            break
+        if other:
+            return None
+        if zero:
+            literals.append("")
+        literals[-1] += "".join(texts)
+    return literals if len(literals) > 2 else None
+
+
+def _convert_value(value: Any) -> Cell:
     if isinstance(value, str):
+        if "_x" in value:
+            value = _CHARACTER_ESCAPE.sub(lambda match: chr(int(match[1], 16)), value)
+            # Two escapes may form a surrogate pair.
+            value = value.encode("utf-16", "surrogatepass").decode("utf-16", "replace").replace("\0", "")
         return value.strip() or None
     if value is None or isinstance(value, bool):
         return value
     if isinstance(value, int | float):
-        if value != int(value):
-            return float(f"{value:.15g}")
-        value = int(Decimal(str(value)))
-        is_padded = value >= 0 and _ZERO_PADDED_FORMAT.fullmatch(cell.number_format)
-        return str(value).zfill(len(cell.number_format)) if is_padded else value
+        return float(f"{value:.15g}") if value != int(value) else int(Decimal(str(value)))
     if isinstance(value, datetime.datetime) and value.time() == datetime.time():
         value = value.date()
     return str(value) if isinstance(value, datetime.timedelta) else str(value.isoformat())

@@ -8,17 +8,18 @@ from multiprocessing.connection import Connection
 
 import msgspec
 
+from tenbridge.loading.extraction.checks import restart_cpu_timer
 from tenbridge.loading.extraction.messages import Completion, Refusal, Reply, Request, UnreadableFileError
 from tenbridge.loading.extraction.texts import extract_text
 
 
 def serve_requests(connection: Connection, max_cpu_time_s: float) -> None:
     """SIGPROF ends the process, also within native code. A MemoryError ends it too."""
+    signal.setitimer(signal.ITIMER_PROF, max_cpu_time_s, max_cpu_time_s)
     while True:
-        signal.setitimer(signal.ITIMER_PROF, max_cpu_time_s)
         for reply in _create_replies(msgspec.msgpack.decode(connection.recv_bytes(), type=Request)):
             connection.send_bytes(msgspec.msgpack.encode(reply))
-            signal.setitimer(signal.ITIMER_PROF, max_cpu_time_s)
+            restart_cpu_timer()
 
 
 def _create_replies(request: Request) -> Iterator[Reply]:

@@ -1,0 +1,29 @@
+# Text that a file's viewer hides was shared
+
+**Found by** a tester. The manual admitted it for workbooks.
+
+**Symptom.** Other banks found a name in a hidden DOCX run, outside a PDF's crop box, in a disabled layer, under a black rectangle, or in a hidden sheet or row. `load` exited with 0.
+
+**Cause.** The readers took every stored character, and never read visibility.
+
+**Fix.** A text file leaves hidden content out and warns. A table refuses the input, because a filter hides rows that belong to it, and skipping them would be a silent miss.
+`--hidden-content` chooses. A hidden row that may be private is always read, since it may be the private version of a shared row. `screen` reads all rows.
+
+A PDF has too many ways to hide text to list them, so each page is rendered in grey at 72 dpi. A run of glyphs is hidden if their boxes have one colour. That one test covers
+rectangles, white text, clipping, unpainted text and most layers, and keeps an OCR layer over its scan. For a layer over other content, the area is rendered with and without each text object.
+
+**Trial.** Of 86 PDF files from pdfplumber's test suite, seven had hidden text. A look at their renderings showed white print marks, cropped tables, clipped cells and OCR noise,
+and one false result: a 0.5-point `l` that was drawn in the next pixel. The margin around a thin glyph is now one point, and that file is read whole.
+
+**Rejected.**
+
+- Rejecting a text file with hidden content. Most marketing e-mails and many templates have some.
+- Treating DOCX comments as hidden. Word shows them, and the manual promises them.
+- Judging a glyph of another script whose font is not embedded: it renders blank on a machine without that font.
+
+**Open.** Text under a picture or a pattern has contrast, exactly like an OCR layer under its scan. A shape over text in a DOCX or a workbook needs a layout engine
+(`tests/known_issues/test_loading.py::test_text_under_a_picture_is_not_shared`).
+
+**Cost.** See [the times](../document-extraction.md#times). The CPU limit of a PDF now applies per 32 pages, because its images are decoded.
+
+**Tests:** the tests named `test_hidden_*` in `tests/loading/test_workbooks.py`, `test_word_files.py`, `test_pdf_files.py` and `test_emails.py`.

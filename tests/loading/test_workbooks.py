@@ -1,0 +1,232 @@
+"""A workbook gives the values that a spreadsheet program shows, and shares nothing that it hides."""
+
+import io
+
+import pytest
+import xlsxwriter
+
+from tenbridge.loading.options import HiddenContent
+from tests.loading.memory_site import MemorySite
+from tests.loading.office_files import convert_to_strict, create_xlsx, replace_in_archive
+from tests.loading.support import get_structural_error, map_input, read_file, write_file
+
+HEADER = ["id", "text", "private", "branch"]
+SHEET_PART = "xl/worksheets/sheet1.xml"
+
+
+def create_workbook(rows, change=lambda workbook, sheet: None):
+    with xlsxwriter.Workbook(output := io.BytesIO()) as workbook:
+        sheet = workbook.add_worksheet("Notes")
+        for index, row in enumerate(rows):
+            sheet.write_row(index, 0, row)
+        change(workbook, sheet)
+    return output.getvalue()
+
+
+@pytest.fixture
+def write_workbook(tmp_path):
+    return lambda *arguments: write_file(tmp_path / "a.xlsx", create_workbook(*arguments))
+
+
+@pytest.mark.parametrize("row", [["a", "Cash", '=D2="SAR"', "SAR"], ['="a"', "Cash"], ["a", '=D2&""']])
+def test_placeholder_of_a_formula_refuses_the_input(write_workbook, row):
+    assert "was not calculated" in get_structural_error(write_workbook([HEADER, row])).cause
+
+
+@pytest.mark.parametrize(
+    ("cell", "is_calculated", "expected"),
+    [
+        ('<c r="C2" t="str"><f>D2</f></c>', True, "without a stored result"),
+        ('<c r="C2" t="b"><f>D2</f><v/></c>', True, "without a stored result"),
+        ('<c r="C2" t="str"><f>D2</f><v>no</v></c>', False, "was not calculated"),
+        ('<c r="C2" t="str"><f>D2</f><v/></c>', False, "was not calculated"),
+        ('<c r="C2" t="str"><f>D2</f><v/></c>', True, None),
+        ('<c r="C2" t="b"><f>D2</f><v>0</v></c>', True, False),
+    ],
+)
+def test_false_flag_of_a_formula_needs_a_calculated_result(tmp_path, cell, is_calculated, expected):
+    content = create_workbook([HEADER, ["a", "Cash", 7]])
+    content = replace_in_archive(content, SHEET_PART, b'<c r="C2"><v>7</v></c>', cell.encode())
+    if is_calculated:
+        content = replace_in_archive(content, "xl/workbook.xml", b' fullCalcOnLoad="1"', b"")
+    path = write_file(tmp_path / "a.xlsx", content)
+    if isinstance(expected, str):
+        assert expected in get_structural_error(path).cause
+    else:
+        assert map_input(path)[0][0].get("private") is expected
+
+
+def test_strict_workbook_is_read(tmp_path):
+    path = write_file(tmp_path / "a.xlsx", convert_to_strict(create_workbook([HEADER, ["a", "Cash", True]])))
+    assert map_input(path) == ([{"id": "a", "text": "Cash", "private": True}], [])
+
+
+@pytest.mark.parametrize(
+    ("part", "old", "new"),
+    [
+        ("xl/_rels/workbook.xml.rels", b"sheet1.xml", b"absent.xml"),
+        (SHEET_PART, b"spreadsheetml/2006", b"spreadsheetml/2099"),
+        (SHEET_PART, b'<row r="2"', b'<row r="1"'),
+    ],
+)
+def test_sheet_or_row_that_the_library_would_skip_refuses_the_input(tmp_path, part, old, new):
+    content = replace_in_archive(create_workbook([HEADER, ["a", "Cash", True]]), part, old, new)
+    assert "is damaged" in get_structural_error(write_file(tmp_path / "a.xlsx", content)).cause
+
+
+def hide_sheet(workbook, sheet):
+    workbook.add_worksheet().activate()
+    sheet.very_hidden()
+
+
+HIDING_CHANGES = {
+    "sheet": (hide_sheet, []),
+    "row": (lambda _, sheet: sheet.set_row(1, options={"hidden": True}), []),
+    "column": (
+        lambda _, sheet: sheet.set_column("D:XFD", options={"hidden": True}),
+        [{"id": "a", "text": "Cash"}],
+    ),
+    "format": (
+        lambda workbook, sheet: sheet.write("D2", "secret", workbook.add_format({"num_format": ";;;"})),
+        [{"id": "a", "text": "Cash"}],
+    ),
+}
+
+
+@pytest.mark.parametrize("name", HIDING_CHANGES)
+def test_hidden_content_of_a_table_needs_a_decision(write_workbook, name):
+    change, expected_documents = HIDING_CHANGES[name]
+    private_document = {"id": "b", "text": "Wire", "private": True, "metadata": {"branch": "north"}}
+    path = write_workbook([HEADER, ["a", "Cash", None, "secret"], ["b", "Wire", True, "north"]], change)
+    error, warnings = get_structural_error(path), []
+    assert "is hidden" in error.cause and error.line == 2
+    documents, _ = map_input(path, warnings.append, hidden_content=HiddenContent.SKIP)
+    assert documents == [*expected_documents, private_document] and len(warnings) == 1
+    assert map_input(path, hidden_content=HiddenContent.LOAD) == map_input(path, default_flag=True)
+    assert map_input(path, default_flag=True)[0][0]["metadata"] == {"branch": "secret"}
+
+
+@pytest.mark.parametrize("name", HIDING_CHANGES)
+def test_hidden_content_of_a_text_is_left_out(tmp_path, name):
+    def change_workbook(workbook, sheet):
+        HIDING_CHANGES[name][0](workbook, sheet)
+        workbook.add_worksheet("Cover").insert_textbox("B2", "Paid to\nIlona Varga")
+        sheet.write_comment("A1", "secret note")
+
+    content = create_workbook([["Date"], ["a", "Cash", None, "secret"]], change_workbook)
+    text, warnings = read_file(tmp_path, ".xlsx", content, workbooks_as_text=True)
+    assert "secret" not in text and "Paid to\nIlona Varga" in text and "hidden content" in warnings
+    text, warnings = read_file(
+        tmp_path, ".xlsx", content, workbooks_as_text=True, hidden_content=HiddenContent.LOAD
+    )
+    assert text.count("secret") == 2 and not warnings
+
+
+def test_option_that_names_hidden_content_selects_it(write_workbook):
+    rows = [HEADER, ["a", "Cash", None, "north"]]
+    assert map_input(write_workbook(rows, hide_sheet), sheets=("Notes",))[0]
+    path = write_workbook(rows, HIDING_CHANGES["column"][0])
+    assert map_input(path, metadata_columns=("branch",))[0][0]["metadata"] == {"branch": "north"}
+
+
+def test_skipped_column_is_still_checked_for_a_flag(write_workbook):
+    path = write_workbook(
+        [["id", "text", "a", "is_private"], ["a", "Cash", 1, 1]], HIDING_CHANGES["column"][0]
+    )
+    assert "resembles 'private'" in get_structural_error(path, hidden_content=HiddenContent.SKIP).cause
+
+
+def write_table(tmp_path, suffix, rows):
+    text = "".join(",".join(row) + "\n" for row in rows)
+    return write_file(tmp_path / f"a.{suffix}", text if suffix == "csv" else create_xlsx(rows))
+
+
+@pytest.mark.parametrize("suffix", ["csv", "xlsx"])
+@pytest.mark.parametrize("name", ["(yes/no)", ""])
+@pytest.mark.parametrize("title", ["private", "Is Private?"])
+def test_flag_column_that_is_named_above_the_header_refuses_the_input(tmp_path, suffix, name, title):
+    rows = [["", title, ""], ["id", name, "text"], ["a", "no", "Cash"], ["b", "yes", "Wire"]]
+    error = get_structural_error(write_table(tmp_path, suffix, rows))
+    assert "above the header" in error.cause and error.line == 4
+
+
+@pytest.mark.parametrize("suffix", ["csv", "xlsx"])
+@pytest.mark.parametrize(
+    ("titles", "warning_count"),
+    [
+        ([["Private and confidential"], ["Exported:", "March"], ["By:", "Ann"]], 0),
+        ([["Company", "City"], ["Nordvik", "Oslo"], []], 1),
+    ],
+)
+def test_table_above_the_header_is_reported_unlike_a_title(tmp_path, suffix, titles, warning_count):
+    path, warnings = write_table(tmp_path, suffix, [*titles, ["id", "text"], ["1", "Cash"]]), []
+    assert map_input(path, warnings.append) == ([{"id": "1", "text": "Cash"}], [])
+    assert len(warnings) == warning_count
+
+
+@pytest.mark.parametrize("suffix", ["csv", "xlsx"])
+@pytest.mark.parametrize("value", ["#REF!", "#DIV/0!", "#NAME?", "#BEZUG!", "#¡REF!", "#NV", "####"])
+def test_error_value_is_no_id_case_or_text(tmp_path, suffix, value):
+    rows = [
+        ["id", "case_id", "text"],
+        [value, "K", "a"],
+        ["b", value, "b"],
+        ["c", "K", value],
+        ["#7", "", "#a"],
+    ]
+    documents, rejections = map_input(write_table(tmp_path, suffix, rows))
+    assert documents == [{"id": "#7", "text": "#a"}] and len(rejections) == 3
+    assert all("error value" in each.detail for each in rejections)
+
+
+def test_rows_with_one_merged_id_do_not_replace_each_other(write_workbook):
+    site, rows = MemorySite(), [HEADER, [None, "Cash"], [None, "Wire"], ["b", "Cheque"]]
+    path = write_workbook(rows, lambda _, sheet: sheet.merge_range("A2:A3", "a"))
+    assert [each.line for each in site.load_paths(path)] == [2, 3] and list(site.documents) == ["b"]
+
+
+def test_column_may_span_merged_cells(write_workbook):
+    def merge_cells(_, sheet):
+        sheet.merge_range("B1:C1", "text")
+        sheet.merge_range("B2:C2", "Cash")
+
+    rows = [["id", None, None, "private"], ["a", None, None, True]]
+    assert map_input(write_workbook(rows, merge_cells)) == (
+        [{"id": "a", "text": "Cash", "private": True}],
+        [],
+    )
+    path = write_workbook([*rows, ["b", "Wire", "more"]], merge_cells)
+    assert "several values below one merged cell" in get_structural_error(path).cause
+
+
+@pytest.mark.parametrize(
+    ("number_format", "value", "expected"),
+    [
+        (r"000\-00\-0000", 78051120, "078-05-1120"),
+        ("00-00-00", 41613, "04-16-13"),
+        ('"NO"\\ 0000;@', 12345, "NO 12345"),
+        ("[Blue]0000 0000", 481516, "0048 1516"),
+        ("00.00", 7, 7),
+        ('0" days"', 7, 7),
+        ("#,##0", 7, 7),
+    ],
+)
+def test_padded_number_is_stored_as_shown_but_keeps_its_id(write_workbook, number_format, value, expected):
+    def write_numbers(workbook, sheet):
+        sheet.write_row(
+            "A2", [value, "Cash", None, value], workbook.add_format({"num_format": number_format})
+        )
+
+    (document,), _ = map_input(write_workbook([HEADER], write_numbers))
+    assert (document["id"], document["metadata"]["branch"]) == (str(value), expected)
+
+
+def test_escaped_characters_are_decoded(write_workbook):
+    text = "Ilona\r\nVarga, literally _x000D_ and x005F_"
+    assert map_input(write_workbook([HEADER, ["a", text]]))[0][0]["text"] == text
+
+
+def test_number_that_may_have_lost_digits_gives_one_warning(write_workbook):
+    rows, warnings = [HEADER, *([each, "Cash", None, 4417123456789110] for each in "ab")], []
+    assert len(map_input(write_workbook(rows), warnings.append)[0]) == 2
+    assert len(warnings) == 1 and "column='branch'" in warnings[0]
