@@ -119,6 +119,7 @@ One file per bug, with its cause, fix and test.
 - [Watch events never expired at a bank without a watch](events-outlive-retention.md)
 - [A retry with an expired key undid a delete](expired-key-undoes-delete.md)
 - [Reads beyond the limit failed other users' searches (partly open)](extra-reads-refuse-other-users.md)
+- [Extraction dropped or joined whatever it did not know](extraction-drops-unknown-content.md)
 - [A failed round or rollback took effect at a later takeover](failed-operation-takes-effect.md)
 - [Responses below 16 MiB got `limit_exceeded`](false-size-errors.md)
 - [A token creation at a gateway with a fast clock deleted valid tokens](fast-clock-deletes-tokens.md)
@@ -144,6 +145,7 @@ One file per bug, with its cause, fix and test.
 - [A request on a half-closed connection gets no response](half-closed-connection.md)
 - [`healthy` is true while the audit log refuses every search](healthy-despite-failing-audit-log.md)
 - [Status was healthy while every search failed](healthy-while-searches-fail.md)
+- [Text that a file's viewer hides was shared](hidden-content-is-shared.md)
 - [Documents that a share filter hides trained the shared model](hidden-documents-train-the-model.md)
 - [A hung disk at a gateway or the leading coordinator stopped new versions](hung-disk-blocks-versions.md)
 - [One node's hung disk failed every round](hung-trainer-disk.md)
@@ -370,6 +372,7 @@ One file per bug, with its cause, fix and test.
 - [Valid rows no longer loaded](valid-rows-no-longer-load.md)
 - [Two invalid bodies got 500](validation-error-gives-500.md)
 - [A withdrawn approval read as declined](withdrawn-approval-reads-declined.md)
+- [A workbook's flag or id was misread, so a row was shared or lost](workbook-flags-and-ids-are-misread.md)
 - [A write succeeded after its own audit record had failed](write-follows-failed-audit-record.md)
 - [Writes before a restore shared a private document and revived a case](writes-before-restore.md)
 - [Upgraded data refuses its true shard count after one wrong start](wrong-shard-count-is-recorded.md)
