@@ -5,7 +5,9 @@ import pytest
 from tenbridge.errors import InvalidRequestError
 from tenbridge.protocol.configuration import ReplicaState
 from tests.simulation.shard_log_membership import (
+    change_members,
     check_single_generation,
+    create_replica,
     has_reached_target,
     run_seed,
 )
@@ -123,6 +125,23 @@ def test_dead_voter_is_replaced_by_a_spare():
     dead_node.has_replica = False
     move_replicas(cluster, [leader.name, follower.name, spare.name])
     assert spare.has_lease()
+
+
+def test_new_replica_counts_as_no_lost_disk_before_it_has_caught_up(monkeypatch):
+    """It cannot tell its new log from an emptied one, so one real loss would look like two."""
+    cluster, leader, follower, dead_node, spare = start_cluster(spare_count=1)
+    demote_node(cluster, dead_node)
+    change_members(cluster, [leader.name, follower.name, spare.name])
+    create_replica(spare)
+    with monkeypatch.context() as patch:
+        patch.setattr(spare.core.recovery, "release_position", lambda position: None)
+        cluster.run_for(5)
+        follower.replace_disk(Disk())
+        follower.start()
+        cluster.run_for(5)
+        assert {node.core.generation for node in cluster.nodes.values()} == {dead_node.core.generation}
+    cluster.run_until(spare.has_lease, timeout_s=20)
+    check_single_generation(cluster)
 
 
 def test_observer_confirms_reads_and_never_votes():

@@ -24,6 +24,7 @@ from tenbridge.replication.leases import ReadLease
 from tenbridge.replication.log import LogWrite, ReplicaLog, StoredLog
 from tenbridge.replication.membership import Reconfiguration, create_first_payload
 from tenbridge.replication.messages import (
+    UNRECOVERED_INDEX,
     Append,
     AppendAck,
     AppendRejection,
@@ -607,6 +608,8 @@ class ReplicaCore:
             exchange_index = (
                 log.commit_index if self.recovery.exchange_index >= log.configuration_index else 0
             )
+            if self.recovery.has_lost_entries or self.recovery.is_loss_stored:
+                exchange_index = UNRECOVERED_INDEX
             self._session.send_ack(is_heartbeat, is_writable, exchange_index, now, outbox)
         log.evict_payloads(consumed_index)
         # Until a generation has an entry, a read could miss acknowledged entries and not know of their loss.

@@ -13,6 +13,7 @@ from tenbridge.replication.barriers import BarrierQueue
 from tenbridge.replication.election import Campaign
 from tenbridge.replication.leader import Leadership
 from tenbridge.replication.log import ReplicaLog
+from tenbridge.replication.messages import UNRECOVERED_INDEX
 from tenbridge.replication.settings import Timing
 
 
@@ -100,7 +101,9 @@ class Reconfiguration:
             if self._has_exchanged_settings(name) and self._leadership.keeps_up(followers[name], now):
                 return configuration.assign_role(name, "voters")
         for name in configuration.learners:
-            if self._is_needed(name) and self._leadership.keeps_up(followers[name], now):
+            # A participant with a new log would count as a lost disk.
+            is_recovered = followers[name].exchange_index != UNRECOVERED_INDEX
+            if is_recovered and self._is_needed(name) and self._leadership.keeps_up(followers[name], now):
                 return configuration.assign_role(name, "staging")
         return None
 

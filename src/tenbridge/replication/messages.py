@@ -19,6 +19,9 @@ class Position(NamedTuple):
     log_index: int
 
 
+UNRECOVERED_INDEX = -1
+
+
 class Entry(msgspec.Struct, array_like=True, gc=False):
     term: int
     payload: bytes
@@ -50,6 +53,7 @@ class AppendAck(GroupMessage, tag=1):
     While a barrier is pending, `probe_ages_s` gives the time since each peer's last probe arrived.
     `is_writable` says whether the sender's node could accept writes as the leader.
     The sender has run a recovery round since its configuration at `exchange_index` was committed.
+    That is `UNRECOVERED_INDEX` while its log still counts as one that has lost entries.
     """
 
     term: int
