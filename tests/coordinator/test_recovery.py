@@ -59,6 +59,26 @@ async def lose_active_version(world):
     return site, surviving_record
 
 
+@pytest.mark.parametrize("offsets_s", [(0, -50_000), (50_000, 0)])
+def test_one_wrong_clock_does_not_order_two_full_recoveries_backward(offsets_s):
+    async def run_scenario():
+        await asyncio.sleep(100_000)
+        async with start_consortium() as world:
+            await world.wait_for_active_version(1)
+            await activate_round(world)
+            backup, versions = back_up_site(world.sites["site-0"]), []
+            for offset_s in offsets_s:
+                await restore_sites(world, 3 * [backup])
+                with patch(
+                    "tests.simulation.rollout_consortium.read_time", lambda s=offset_s: read_time() + s
+                ):
+                    await world.restart_coordinator()
+                versions.append((await wait_for_recovery(world)).model.version)
+            assert versions[0] < versions[1]
+
+    run_in_virtual_time(run_scenario())
+
+
 def lose_weights(world, lost_sha256):
     async def fetch_weights(sha256, *_):
         if sha256 == lost_sha256:

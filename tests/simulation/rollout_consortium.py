@@ -206,7 +206,8 @@ class SimulatedConsortium:
             case "reserve_number":
                 return replace(site.witness.reserve_number(request), status=site.get_status())
             case "read_witness":
-                return site.witness.create_report(site.signed_record, site.fenced_below, site.generation)
+                report = site.witness.create_report(site.signed_record, site.fenced_below, site.generation)
+                return replace(report, wall_time=read_time())
             case "fence_versions":
                 site.fenced_below = max(site.fenced_below, request)
             case "get_site_progress":

@@ -1,6 +1,7 @@
 """The one rollback that ends a takeover without a majority of intact sites."""
 
 import logging
+import statistics
 
 from tenbridge.coordinator.context import CoordinatorContext
 from tenbridge.coordinator.drafts import (
@@ -18,11 +19,19 @@ logger = logging.getLogger(__name__)
 
 
 async def publish_recovery_version(
-    context: CoordinatorContext, history: History, witnesses: Witnesses, active_version: int
+    context: CoordinatorContext,
+    history: History,
+    witnesses: Witnesses,
+    active_version: int,
+    site_times: list[float],
 ) -> ModelReference:
-    """`history` must list the manifests of all sites. `active_version` is the highest in their records."""
+    """`history` must list the manifests of all sites. `active_version` is the highest in their records.
+
+    The number follows the median of this clock and `site_times`, so that one wrong clock has no effect.
+    """
     draft = await _select_draft(context, history, witnesses, active_version)
-    lowest_number = compute_recovery_version(witnesses.highest_numbers["version"], context.read_wall_time())
+    wall_time = statistics.median_high([context.read_wall_time(), *site_times])
+    lowest_number = compute_recovery_version(witnesses.highest_numbers["version"], wall_time)
     witnesses.observe_number("version", lowest_number - 1)
     version = await witnesses.reserve_next_number("version")
     # Another backup may hold the manifest of an operation that failed, and be restored later.

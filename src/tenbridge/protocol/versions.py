@@ -1,10 +1,10 @@
 """Model versions, the rollout record, and the calls that make sites their witnesses."""
 
-from typing import Literal
+from typing import Annotated, Literal
 
 from msgspec import Struct
 
-from tenbridge.protocol.feature_levels import FIRST_LEVEL
+from tenbridge.protocol.feature_levels import FIRST_LEVEL, gate_field
 from tenbridge.protocol.method import Caller, Empty, Method
 
 
@@ -205,6 +205,8 @@ class WitnessReport(Struct, frozen=True):
     fenced_below: int | None = None
     round_keys: dict[int, str] = {}
     status: WitnessStatus = WitnessStatus()
+    # The answering node's Unix time.
+    wall_time: Annotated[float | None, gate_field(2, is_ignorable=True)] = None
 
 
 class ReadModelRequest(Struct, frozen=True):

@@ -1,6 +1,7 @@
 """A site as witness of model versions, and its adoption of rollout records."""
 
 import asyncio
+import time
 
 from msgspec.structs import replace
 
@@ -276,7 +277,8 @@ class SiteControl:
         replica = self._shards.get_replica(0)
         status = await self._read_status(replica)
         control = replica.state.control
-        return control.witness.create_report(control.record, control.fenced_below, status.generation)
+        report = control.witness.create_report(control.record, control.fenced_below, status.generation)
+        return replace(report, wall_time=time.time())
 
     async def maintain_archive(self) -> None:
         """Only shard 0's nodes know the manifests, so the others keep just the models of the two slots."""
