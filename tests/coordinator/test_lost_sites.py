@@ -93,7 +93,7 @@ async def test_interrupted_jump_is_abandoned_without_enumerating_its_numbers(wor
     await restore_sites(world, [site.create_backup() for site in world.sites.values()])
     with patch("tests.simulation.rollout_consortium.read_time", lambda: read_time() + UNIX_TIME):
         await world.restart_coordinator()
-    version = (await wait_for_recovery(world)).model.version
+        version = (await wait_for_recovery(world)).model.version
     assert UNIX_TIME * 1_000 < version < 2**53
     # A deposed leader's full recovery can still reserve its number.
     witnesses = (await world.get_leader())._witnesses
