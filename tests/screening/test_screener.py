@@ -105,3 +105,16 @@ def test_a_name_that_exceeds_a_limit_alone_leaves_its_batch_unsearched_at_that_s
 
     expected = [each for each in ALL_MATCHES if each[0] == "a" or each[1] == "D D"]
     assert run_screening(list_pages) == (expected, {"b": "too many reads"})
+
+
+def test_a_subject_without_a_hit_on_several_pages_is_searched_again(run_screening):
+    """An edit between the pages has moved `C C` into a document that the first page listed."""
+
+    def list_pages(options, sites):
+        if len(options["names"]) == 3:
+            yield create_page(options | {"names": ("A A",)}, sites)
+            yield create_page({"names": ("B B",), "identifiers": ()}, sites)
+        else:
+            yield create_page(options, sites)
+
+    assert run_screening(list_pages) == (ALL_MATCHES, {})

@@ -22,7 +22,7 @@ Full Name;Account No;Segment
 Maria Rossi;;retail
 
 Nobody Known;{IBAN.replace(" ", "")};retail
-Absent Person;99887766554;retail
+Absent Person;11223344556;retail
 "Rossi, Maria";4417123456789113;private banking
 """
 
@@ -303,9 +303,41 @@ def list_expected_matches(*sites):
 
 def test_screening_lists_each_match_of_each_row(cluster, tmp_path):
     matches, diagnostics = run_screen(cluster, tmp_path)
-    assert matches == list_expected_matches(*SITES)
-    assert "may hold '99887766554' in another form" in diagnostics
+    assert (matches, diagnostics) == (list_expected_matches(*SITES), "")
     assert sorted(path.name for path in tmp_path.iterdir()) == ["customers.csv", "matches.csv"]
+
+
+def test_screening_fails_for_a_possible_match_and_names_its_row(cluster, tmp_path):
+    content = CUSTOMERS.replace("11223344556", "99887766554")
+    matches, diagnostics = run_screen(cluster, tmp_path, content=content, expected_exit_code=1)
+    assert matches == list_expected_matches(*SITES)
+    (line,) = (tmp_path / "matches.csv.log").read_text().splitlines()
+    assert line in diagnostics and line.startswith("NOTICE: row 3: ") and "may hold '99887766554'" in line
+
+
+@pytest.mark.parametrize("content", ["", "full_name,account_no\n"])
+def test_screening_fails_without_rows_and_removes_the_earlier_output(cluster, tmp_path, content):
+    assert run_screen(cluster, tmp_path)[0]
+    matches, diagnostics = run_screen(cluster, tmp_path, content=content, expected_exit_code=1)
+    assert not matches and "has no rows" in diagnostics
+
+
+def test_screening_fails_for_a_skipped_sheet(cluster, tmp_path):
+    workbook, path = openpyxl.Workbook(), tmp_path / "customers.xlsx"
+    for sheet, cells in (
+        (workbook.active, ["name", "Ann Lee"]),
+        (workbook.create_sheet("B"), ["firm", "Fjell"]),
+    ):
+        for cell in cells:
+            sheet.append([cell])
+    workbook.save(path)
+    options = ("--name", "name", "--output", tmp_path / "matches.csv", "--directory", cluster.directory)
+    assert f"NOT SEARCHED: {path}[B]" in run_command("screen", path, *options, expected_exit_code=1).stderr
+
+
+def test_an_ambiguous_element_of_identifiers_gives_a_notice(client):
+    response = client.search("cash", identifiers=[IBAN, "1234567 / 7654321"], **OPTIONS)
+    assert [notice.code for notice in response.notices] == ["ambiguous_identifier"]
 
 
 def test_screening_fails_for_an_unsearched_site_and_resumes_there(cluster, tmp_path):
@@ -337,7 +369,7 @@ def test_screening_fails_for_a_value_that_cannot_be_searched(cluster, tmp_path):
     for text in (
         "row 1: identifier='4.41712E+15' was rounded",
         "row 3: identifier='12345'",
-        "or identifier: 2",
+        "row 2: it has no name or identifier",
     ):
         assert text in diagnostics
     assert (
@@ -349,7 +381,12 @@ def test_screening_fails_for_a_value_that_cannot_be_searched(cluster, tmp_path):
 def test_screening_fails_for_a_rounded_account_in_any_column_of_a_workbook(cluster, tmp_path):
     """A spreadsheet stores `ACCOUNT` as a number with 15 digits and a zero, which no document holds."""
     workbook, path = openpyxl.Workbook(), tmp_path / "customers.xlsx"
-    for row in (["name", "account"], ["Absent Person", 4417123456789110], ["No Body", "4417123456789110"]):
+    for row in (
+        ["name", "account"],
+        ["Absent Person", 4417123456789110],
+        ["No Body", "4417123456789110"],
+        ["A B", "4417123456789113"],
+    ):
         workbook.active.append(row)
     workbook.save(path)
     options = ("--name", "name", "--identifier", "account", "--output", tmp_path / "matches.csv")

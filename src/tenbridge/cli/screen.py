@@ -13,6 +13,7 @@ from tenbridge.cli.connection import Connection, add_connection_options
 from tenbridge.cli.input import check_encoding
 from tenbridge.cli.output import create_console, escape_controls, print_diagnostic, print_text
 from tenbridge.cli.search_options import SitesOption
+from tenbridge.errors import InvalidRequestError
 from tenbridge.files import require_replaceable_output, write_atomically
 from tenbridge.limits import MAX_TIMEOUT_MS
 from tenbridge.loading.options import HiddenContent, InputFormat, LoadOptions, Quoting, normalize_name
@@ -62,7 +63,7 @@ def screen_customers(
 ) -> None:
     """Search all sites for each row's name and identifiers.
 
-    The exit code is 0 only if every site was searched for every row.
+    The exit code is 0 only if every site was searched for every row, and none has a possible match.
     """
     from tenbridge.loading.directories import find_format
     from tenbridge.loading.readers import InputReader
@@ -94,15 +95,20 @@ def screen_customers(
         identifier_columns=tuple(identifier_columns),
         column_options="--name and --identifier",
     )
-    customers = read_customers(InputReader([path], options).read_rows(), name_columns, identifier_columns)
+    # The results of an earlier run must not pass for those of a failed one.
+    log_path = output.with_name(f"{output.name}.log")
+    output.unlink(missing_ok=True)
+    log_path.unlink(missing_ok=True)
+    problems: list[str] = []
+    reader = InputReader([path], options, on_warning=problems.append)
+    if not (customers := read_customers(reader.read_rows(), name_columns, identifier_columns)):
+        raise InvalidRequestError(f"{path} has no rows, so nobody was screened")
     batches = create_batches(customers)
     progress_path = output.with_name(f"{output.name}.progress")
     with connection.open_gateway("analyst", read_retry_timeout_s=_RETRY_TIMEOUT_S) as client:
         screener = Screener(client, batches, purpose=purpose, timeout_ms=timeout_ms)
         sites = sorted(set(sites)) if sites else screener.list_members()
         progress = Progress(progress_path, batches, connection.identify_gateway(), resume)
-        # The matches of an earlier run must not pass for those of an interrupted one.
-        output.unlink(missing_ok=True)
         try:
             with _show_progress(progress, len(batches) * len(sites)) as on_progress:
                 screener.run_searches(sites, progress, concurrency, on_progress)
@@ -121,14 +127,12 @@ def screen_customers(
                 f"{site} ({screener.failures.get(site)}) for {len(row_numbers):,} rows: "
                 + report.format_row_ranges(row_numbers)
             )
-    if empty_rows := [each.row for each in customers if not any(each[1:])]:
-        print_diagnostic(
-            f"warning: rows without a name or identifier: {report.format_row_ranges(empty_rows)}"
-        )
-    problems = _list_problems(customers)
-    notices = dict.fromkeys(f"NOTICE: {each}" for result in progress.results for each in result.notices)
-    lines = [*[f"NOT SEARCHED: {each}" for each in failures + problems], *notices]
-    _report_lines(lines, output.with_name(f"{output.name}.log"))
+    problems += _list_problems(customers)
+    notices = report.describe_notices(customers, batches, progress.results)
+    lines = [f"NOT SEARCHED: {each}" for each in failures + problems] + [
+        f"NOTICE: {each}" for each in notices
+    ]
+    _report_lines(lines, log_path)
     print_text(
         f"Rows: {len(customers):,}. Rows with a match: {len({row.row for row in rows}):,}. "
         f"Matches in {output}: {len(rows):,}. Sites searched for all rows: "
@@ -137,10 +141,13 @@ def screen_customers(
     if not failures:
         progress.remove_file()
     if failures or problems:
-        remedy = "Repeat the command with --resume." if failures else "Correct those rows."
+        remedy = "Repeat the command with --resume." if failures else "Correct the input."
         if failures and not purpose and "refused" in screener.failures.values():
             remedy += " A bank that refuses may require --purpose."
         print_diagnostic(f"error: the screening is incomplete, so further matches may exist. {remedy}")
+    elif notices:
+        print_diagnostic("error: the rows with a NOTICE may have further matches. Search them by hand.")
+    if lines:
         raise typer.Exit(1)
 
 
@@ -151,9 +158,9 @@ def _list_problems(customers: "Sequence[Customer]") -> list[str]:
 def _report_lines(lines: Sequence[str], log_path: Path) -> None:
     for line in lines[:_MAX_PRINTED_LINES]:
         print_diagnostic(line)
-    log_path.unlink(missing_ok=True)
-    if len(lines) > _MAX_PRINTED_LINES:
+    if lines:
         write_atomically(log_path, "".join(f"{escape_controls(line)}\n" for line in lines).encode())
+    if len(lines) > _MAX_PRINTED_LINES:
         print_diagnostic(f"{len(lines) - _MAX_PRINTED_LINES:,} more lines; {log_path} lists them all.")
 
 

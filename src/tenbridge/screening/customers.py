@@ -1,6 +1,5 @@
 """Reads the customers of a file, and divides their distinct names and identifiers into searches."""
 
-import re
 import reprlib
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from functools import cache
@@ -10,21 +9,20 @@ from typing import NamedTuple
 from tenbridge.errors import InvalidRequestError
 from tenbridge.limits import MAX_NAME_TABLE_BYTES, MAX_QUERY_BYTES, MAX_SUBJECTS
 from tenbridge.loading.rows import Row
+from tenbridge.screening import cells
 from tenbridge.terms.names import MAX_NAME_LETTERS, MAX_NAME_WORDS, encode_names
-from tenbridge.terms.text import find_identifiers
 
 MAX_VALUE_BYTES = MAX_QUERY_BYTES // MAX_SUBJECTS
 
-_EMPTY_CELL = re.compile(r"[\W_]*|#?n/a|null|nan|none", re.IGNORECASE)
-_ROUNDED_NUMBER = re.compile(r"\d(?:[.,]\d+)?e\+\d+", re.IGNORECASE)
-_WHOLE_DECIMAL = re.compile(r"^(\d{6,})\.0$")
-
 
 class Customer(NamedTuple):
-    """`row` counts from 1. `problems` says which of its values cannot be searched, and why."""
+    """`row` counts from 1. `names` are the readings of its name.
+
+    `problems` says which of its values cannot be searched, and why.
+    """
 
     row: int
-    name: str | None
+    names: tuple[str, ...]
     identifiers: tuple[str, ...]
     problems: tuple[str, ...]
 
@@ -40,33 +38,55 @@ def read_customers(
     rows: Iterable[Row], name_columns: Sequence[str], identifier_columns: Sequence[str]
 ) -> list[Customer]:
     """The cells of `name_columns` form one name. Raises InvalidRequestError."""
+    rows = list(rows)
+    rounded_columns = {
+        column
+        for column in identifier_columns
+        if cells.has_only_rounded_numbers(cell for row in rows for cell in _list_cells(row, [column], []))
+    }
     customers = []
     for number, row in enumerate(rows, 1):
         problems = [row.defect] if row.defect else []
-        name = " ".join(_list_cells(row, name_columns, problems)) or None
-        # "Nan" and "None" are names too.
-        if name is not None and _EMPTY_CELL.fullmatch(name) and not (name.isalpha() and name.istitle()):
-            name = None
-        if name is not None and _measure_name(name) is None:
+        names = tuple(_read_names(list(_list_cells(row, name_columns, problems)), problems))
+        identifiers = tuple(
+            identifier
+            for column in identifier_columns
+            for cell in _list_cells(row, [column], problems)
+            for identifier in _read_identifiers(cell, column in rounded_columns, problems)
+        )
+        if not (names or identifiers or problems):
+            problems.append("it has no name or identifier")
+        customers.append(Customer(number, names, identifiers, tuple(problems)))
+    return customers
+
+
+def _read_names(name_cells: Sequence[str], problems: list[str]) -> Iterator[str]:
+    names = cells.list_name_readings(name_cells)
+    if names and (cause := cells.describe_damaged_name(names[-1])):
+        problems.append(f"name={reprlib.repr(names[-1])} {cause}")
+    for name in names:
+        if _measure_name(name) is None:
             problems.append(
                 f"name={reprlib.repr(name)} must have 1 to {MAX_NAME_WORDS} words, "
                 f"with at most {MAX_NAME_LETTERS} letters and {MAX_VALUE_BYTES} bytes"
             )
-            name = None
-        identifiers = []
-        for cell in _list_cells(row, identifier_columns, problems):
-            if _EMPTY_CELL.fullmatch(cell):
-                continue
-            if cause := _describe_invalid_identifier(cell := _WHOLE_DECIMAL.sub(r"\1", cell)):
-                problems.append(f"identifier={reprlib.repr(cell)} {cause}")
-            else:
-                identifiers.append(cell)
-        customers.append(Customer(number, name, tuple(identifiers), tuple(problems)))
-    return customers
+        else:
+            yield name
+
+
+def _read_identifiers(cell: str, is_column_rounded: bool, problems: list[str]) -> list[str]:
+    if cells.is_placeholder(cell):
+        return []
+    if len(cell.encode()) > MAX_VALUE_BYTES:
+        cause = f"exceeds the limit of {MAX_VALUE_BYTES} bytes"
+    elif not (cause := cells.describe_invalid_identifier(cell, is_column_rounded) or ""):
+        return cells.list_identifier_readings(cell)
+    problems.append(f"identifier={reprlib.repr(cell)} {cause}")
+    return []
 
 
 def create_batches(customers: Sequence[Customer]) -> list[Batch]:
-    names = {each.name: _measure_name(each.name) or 0 for each in customers if each.name}
+    names = {each: _measure_name(each) or 0 for customer in customers for each in customer.names}
     identifiers = {each: len(each.encode()) for customer in customers for each in customer.identifiers}
     pairs = zip_longest(
         _divide_values(names, MAX_NAME_TABLE_BYTES),
@@ -83,7 +103,10 @@ def _list_cells(row: Row, columns: Sequence[str], problems: list[str]) -> Iterat
             if isinstance(each, dict | list | bytes):
                 problems.append(f"{column} has type={type(each).__name__}; expected a string")
             elif each is not None and (cell := str(each).strip()):
-                yield cell
+                if cause := cells.describe_error_value(cell):
+                    problems.append(f"{column}={reprlib.repr(cell)} {cause}")
+                else:
+                    yield cell
 
 
 @cache
@@ -93,16 +116,6 @@ def _measure_name(name: str) -> int | None:
         return len(encode_names([name])) if len(name.encode()) <= MAX_VALUE_BYTES else None
     except InvalidRequestError:
         return None
-
-
-def _describe_invalid_identifier(cell: str) -> str | None:
-    if _ROUNDED_NUMBER.fullmatch(cell):
-        return "was rounded by a spreadsheet; export the column as text"
-    if len(cell.encode()) > MAX_VALUE_BYTES:
-        return f"exceeds the limit of {MAX_VALUE_BYTES} bytes"
-    if not find_identifiers(cell).hashes:
-        return "is a date, or has fewer than six characters or four digits"
-    return None
 
 
 def _divide_values(sizes: Mapping[str, int], max_size: int) -> Iterator[tuple[str, ...]]:

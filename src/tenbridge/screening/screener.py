@@ -25,6 +25,8 @@ QUERY = "screening"
 MAX_SITE_FAILURES = 2
 MAX_FRUITLESS_PASSES = 2
 PASS_DELAY_S = 1.0
+# A limited site is searched again or reported, and the readings of an identifier are searched themselves.
+_HANDLED_NOTICES = ("read_limit", "ambiguous_identifier")
 
 
 class Screener:
@@ -136,10 +138,27 @@ class Screener:
             )
         )
         self._drop_sites(sites, {each.site: each.reason for each in pages[-1].missing_sites})
-        notices = [each.detail for page in pages for each in page.notices if each.code != "read_limit"]
-        return [hit for page in pages for hit in page.hits], list(dict.fromkeys(notices))
+        hits = [hit for page in pages for hit in page.hits]
+        notices = [
+            each.detail for page in pages for each in page.notices if each.code not in _HANDLED_NOTICES
+        ]
+        # An edit between two pages can move a subject into a chunk that is listed already.
+        if len(pages) > 1 and any(remainder := _omit_matched_subjects(batch, hits)) and remainder != batch:
+            further_hits, further_notices = self._search_subjects(remainder, sites, exact)
+            hits += further_hits
+            notices += further_notices
+        return hits, list(dict.fromkeys(notices))
 
     def _drop_sites(self, sites: list[str], causes: dict[str, Any]) -> None:
         self.failures.update(causes)
         self._failure_counts.update(causes.keys())
         sites[:] = [site for site in sites if site not in causes]
+
+
+def _omit_matched_subjects(batch: Batch, hits: list[Hit]) -> Batch:
+    names = {name for hit in hits for name in hit.matched_names or ()}
+    identifiers = {identifier for hit in hits for identifier in hit.matched_identifiers or ()}
+    return Batch(
+        tuple(each for each in batch.names if each not in names),
+        tuple(each for each in batch.identifiers if each not in identifiers),
+    )

@@ -5,9 +5,10 @@ import reprlib
 import unicodedata
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from itertools import islice
 
 from tenbridge.encoder.folding import fold_text
-from tenbridge.protocol.api import Notice, SearchRequest
+from tenbridge.protocol.api import Hit, Notice, SearchRequest
 from tenbridge.terms.conditions import VALUE_KINDS, FieldKinds, has_only_dates, split_field_kinds
 from tenbridge.terms.filters import list_conditions, parse_scalar
 from tenbridge.terms.respellings import respell_identifier, respell_term
@@ -91,6 +92,14 @@ def explain_identifiers(identifiers: Identifiers, has_hits: bool) -> Iterator[No
     )
     if detail := next(filter(None, details), None):
         yield Notice("ambiguous_identifier", detail)
+
+
+def explain_unmatched_identifiers(identifiers: Sequence[str], hits: Iterable[Hit]) -> Iterator[Notice]:
+    """Like `explain_identifiers`, for the elements of a search's `identifiers` that no hit holds."""
+    matched = {each for hit in hits for each in hit.matched_identifiers or ()}
+    unmatched = [each for each in identifiers if each not in matched and not each.isalnum()]
+    notices = (notice for each in unmatched for notice in explain_identifiers(find_identifiers(each), False))
+    return islice(notices, 1)
 
 
 def explain_possible_matches(

@@ -19,6 +19,7 @@ from tenbridge.terms.notices import (
     explain_identifiers,
     explain_possible_matches,
     explain_search,
+    explain_unmatched_identifiers,
     explain_unscored_query,
 )
 
@@ -107,6 +108,8 @@ class ResponseBuilder:
             has_hits=bool(hits or query.page),
         )
         notices += explain_identifiers(query.identifiers, bool(identifier_sites))
+        if request.identifiers and query.page is None and len(hits) < request.k:
+            notices += explain_unmatched_identifiers(request.identifiers, hits)
         if selected or query.identifiers.possible_hashes:
             holder_sites = [
                 site

@@ -1,0 +1,93 @@
+"""What the cells of a customer's row can mean, and why one cannot be searched."""
+
+import re
+from collections.abc import Iterable, Sequence
+from contextlib import suppress
+
+from tenbridge.terms.text import find_identifiers
+
+# A spreadsheet replaces the further digits of a number with zeros.
+KEPT_DIGITS = 15
+
+# How databases, data frames and forms write a missing value.
+_PLACEHOLDER = re.compile(
+    r"[\W_]*(?:\\n|n[/.]?a|k\.a|null|nil|nan|nat|none|undefined|unknown|blank|missing|empty|nm[ni]|[fl]nu"
+    r"|not (?:applicable|available|known|provided))?[\W_]*",
+    re.IGNORECASE,
+)
+_NAMES_LIKE_PLACEHOLDERS = {"Na", "Nan", "Nat", "Nil", "Blank"}
+# Such as #REF!, #N/A and their translations, and the marks of a column that is too narrow.
+_ERROR_VALUE = re.compile(r"#[¡¿]?[^\W\d][\w/. ]*[!?]|#N/?[ADV]|#{3,}|Err:\d+")
+_REPLACED_LETTER = re.compile(r"\ufffd|\?[^\W\d]|[^\W\d]\?")
+_ROUNDED_NUMBER = re.compile(r"\d[.,]\d+e\+?\d+|\de\+\d+", re.IGNORECASE)
+_MASKED_DIGITS = re.compile(r"[*•…]|\.{3}|#{2}|xxx|\bxx\b", re.IGNORECASE)
+_WHOLE_DECIMAL = re.compile(r"^(\d{6,})[.,]0+$")
+_LIST_SEPARATOR = re.compile(r"[;|]|,\s")
+_GROUP_SEPARATORS = (re.compile(r"\n|\s/\s"), re.compile(r"[\s/]+(?=\d{6})|(?<=\d{6})[\s/]+"))
+
+
+def is_placeholder(text: str) -> bool:
+    return text not in _NAMES_LIKE_PLACEHOLDERS and _PLACEHOLDER.fullmatch(text) is not None
+
+
+def describe_error_value(cell: str) -> str | None:
+    return "is a spreadsheet's error value" if _ERROR_VALUE.fullmatch(cell) else None
+
+
+def list_name_readings(cells: Sequence[str]) -> list[str]:
+    """A word such as `Null` may be a missing value or a family name, so the name is searched both ways."""
+    words = [word for cell in cells if not is_placeholder(cell) for word in cell.split()]
+    if all(map(is_placeholder, words)):
+        return []
+    typed_name = " ".join(cells)
+    kept_words = [word for word in words if not (is_placeholder(word) and any(map(str.isalpha, word)))]
+    has_dropped_letters = sum(map(str.isalpha, typed_name)) > sum(map(str.isalpha, "".join(kept_words)))
+    return [" ".join(kept_words), typed_name] if has_dropped_letters else [typed_name]
+
+
+def describe_damaged_name(name: str) -> str | None:
+    with suppress(UnicodeError):
+        if not name.isascii() and name.encode("cp1252").decode():
+            return "was exported with a wrong encoding"
+    return "has a letter that an export has replaced" if _REPLACED_LETTER.search(name) else None
+
+
+def list_identifier_readings(cell: str) -> list[str]:
+    """Spaces, slashes and line breaks may separate the groups of one number, or several numbers."""
+    readings = [cell := _WHOLE_DECIMAL.sub(r"\1", cell)]
+    hashes = set(find_identifiers(cell).hashes)
+    for separator in _GROUP_SEPARATORS[: 1 if cell.startswith("+") else None]:
+        for part in separator.split(cell):
+            if not hashes.issuperset(part_hashes := find_identifiers(part).hashes):
+                hashes.update(part_hashes)
+                readings.append(part.strip())
+    return readings
+
+
+def describe_invalid_identifier(cell: str, is_column_rounded: bool) -> str | None:
+    """`is_column_rounded` is a result of `has_only_rounded_numbers`."""
+    values = [each.strip() for each in _LIST_SEPARATOR.split(cell) if any(map(str.isdigit, each))]
+    if any(map(_ROUNDED_NUMBER.fullmatch, values)):
+        return "was rounded by a spreadsheet; export the column as text"
+    if is_column_rounded and _is_long_number(cell) and not _has_check_digit(cell):
+        return "seems rounded by a spreadsheet; export the column as text, or write the number in groups"
+    if _MASKED_DIGITS.search(cell):
+        return "is masked"
+    if not (values and all(find_identifiers(each).hashes for each in values)):
+        return "is a date, or has fewer than six characters or four digits"
+    return None
+
+
+def has_only_rounded_numbers(cells: Iterable[str]) -> bool:
+    """Return whether no number has another digit than 0 beyond those that a spreadsheet keeps."""
+    return not any(cell[KEPT_DIGITS:].strip("0") for cell in cells if _is_long_number(cell))
+
+
+def _is_long_number(cell: str) -> bool:
+    return len(cell) > KEPT_DIGITS and cell.isascii() and cell.isdigit() and not cell.startswith("0")
+
+
+def _has_check_digit(number: str) -> bool:
+    """Card numbers end with a Luhn digit."""
+    digits = [int(each) for each in reversed(number)]
+    return (sum(digits[::2]) + sum(sum(divmod(2 * each, 10)) for each in digits[1::2])) % 10 == 0
