@@ -69,7 +69,7 @@ def restore_backup(
         typer.Option(
             "--discard-shard",
             metavar="N",
-            help="Replace the documents of this diverged shard by the backup's. Repeatable.",
+            help="Replace the documents and watches of this diverged shard by the backup's. Repeatable.",
         ),
     ] = None,
     as_json: JsonFlag = False,
@@ -87,6 +87,11 @@ def restore_backup(
         print_text(f"Shards {response.intact_shards} already contain the backup, and were skipped.")
     if response.kept_shards:
         print_text(f"Shards {response.kept_shards} were kept, and may lack the backup's writes and deletes.")
+    if response.omits_watches:
+        print_text(
+            "Shard 0 kept its own watches and events, and LACKS those of the backup; create them again. "
+            "A discard replaces them only after `tenbridge upgrade finalize`."
+        )
     print_text("The policy now has the backup's restrictions too; check `tenbridge policy show`.")
     if response.restored_count:
         print_text("Named tokens and access requests were not imported.")

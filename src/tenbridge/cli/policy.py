@@ -9,7 +9,7 @@ import typer
 from tenbridge.cli.connection import Connection, JsonFlag, add_connection_options
 from tenbridge.cli.output import print_diagnostic, print_json, print_table, print_text
 from tenbridge.cli.search_options import parse_filter, warn_about_field_names
-from tenbridge.errors import InvalidRequestError
+from tenbridge.errors import ConflictError, InvalidRequestError
 
 if TYPE_CHECKING:
     from tenbridge.protocol.admin_api import PolicyResponse
@@ -196,7 +196,16 @@ def exclude_terms(
 
 @app.command("reopen")
 @add_connection_options
-def reopen_site(connection: Connection, as_json: JsonFlag = False) -> None:
+def reopen_site(
+    connection: Connection,
+    accept_revived: Annotated[
+        bool,
+        typer.Option(
+            "--accept-revived", help="Serve what was deleted, private or withdrawn before the loss."
+        ),
+    ] = False,
+    as_json: JsonFlag = False,
+) -> None:
     """Serve other members, train and accept suspended tokens again after a restore or a loss of data.
 
     First repeat the deletes, private flags, policy changes and revocations that were lost.
@@ -204,7 +213,14 @@ def reopen_site(connection: Connection, as_json: JsonFlag = False) -> None:
     with connection.open_gateway("admin") as client:
         # With the id, a delayed attempt cannot end the closure of a later loss.
         if (policy := client.get_policy()).closed_reason is not None:
-            policy = client.change_policy(reopen=True, if_closure_id=policy.closure_id)
+            try:
+                policy = client.change_policy(
+                    reopen=True, if_closure_id=policy.closure_id, accept_revived=accept_revived
+                )
+            except ConflictError as error:
+                for item in error.fields.get("revived", ()):
+                    print_diagnostic(f"revived: kind={item['kind']} id={item['id']!r}")
+                raise
     _print_policy(policy, as_json)
 
 

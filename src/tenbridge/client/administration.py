@@ -50,6 +50,7 @@ def change_policy(
     reopen: bool = False,
     if_revision: int | None = None,
     if_closure_id: int | None = None,
+    accept_revived: bool = False,
 ) -> Operation[PolicyResponse]:
     """Change the given settings. Every search that is sent after the return obeys them.
 
@@ -57,7 +58,8 @@ def change_policy(
     round on. `reopen` ends the closure that follows a restore or a loss of data. Without `send_terms`, the
     site's own searches rank densely. Without `release_matched_terms`, other members get no `matched_terms`.
     `share_filters` replaces all filters. Each limits one member, or with "*" every other, to the documents
-    whose metadata passes it.
+    whose metadata passes it. `reopen` raises ConflictError while the loss has undone a delete, a private flag
+    or a withdrawal, unless you pass `accept_revived`.
     """
     change = PolicyChange(
         released_fields=UNSET
@@ -78,6 +80,7 @@ def change_policy(
         reopen=reopen,
         if_revision=if_revision,
         if_closure_id=if_closure_id,
+        accept_revived=accept_revived,
     )
     return session.fetch_json(create_write("PATCH", "/v1/policy", encode_json(change)), PolicyResponse)
 

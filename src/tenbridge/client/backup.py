@@ -107,6 +107,7 @@ def restore_backup(
         summary.document_count - restored_count,
         intact_shards=[shard for shard, status in enumerate(statuses) if status == "intact"],
         kept_shards=[shard for shard, status in enumerate(statuses) if status == "kept"],
+        omits_watches=progress.omits_watches,
     )
 
 

@@ -17,11 +17,13 @@ from tenbridge.protocol.data_loss import (
     UPDATE_POLICY_COPY,
     PolicyCopy,
     PositionReport,
+    ShardPositions,
 )
 from tenbridge.protocol.forwarding import FORWARD_CALL, ForwardRequest
 from tenbridge.protocol.method import Empty
-from tenbridge.protocol.policy import READ_POLICY
+from tenbridge.protocol.policy import READ_POLICY, READ_TOKENS
 from tenbridge.service import TaskSet
+from tenbridge.storage.access_state import MAX_TOKENS
 from tenbridge.storage.state_file import StateFile
 from tenbridge.transport.network import Peer, SiteClient
 
@@ -50,6 +52,9 @@ class PositionWitness:
         tasks.run_periodically(
             lambda: file.save_value(self._create_report()), SAVE_INTERVAL_S, "save the log positions"
         )
+
+    def get_positions(self) -> ShardPositions:
+        return self._positions
 
     def _follow_node(self, site: SiteClient, peer: Peer, tasks: TaskSet) -> None:
         failure_event = asyncio.Event()
@@ -101,12 +106,13 @@ class PositionWitness:
 
 
 class PolicyWitness:
-    """Keeps a copy of the policy, and offers it to shard 0 before replacing it."""
+    """Keeps a copy of the policy and the token revocations, and offers it to shard 0 before replacing it."""
 
     def __init__(self, directory: Path, site: SiteClient, tasks: TaskSet) -> None:
         self._site = site
         self._file = StateFile(directory / "policy", PolicyCopy)
         self._copies = [self._file.value] if self._file.value else []
+        self._token_revision = 0
         self._lock = asyncio.Lock()
         tasks.run_periodically(
             self._update_copy, POLICY_INTERVAL_S, "copy the policy", retry_s=RETRY_INTERVAL_S
@@ -123,15 +129,23 @@ class PolicyWitness:
 
     async def _update_copy(self) -> None:
         policy = await self._site.call_any(READ_POLICY, Empty(), CALL_TIMEOUT_S, 0)
-        if [copy.policy for copy in self._copies] != [policy]:
+        reply = await self._site.call_any(READ_TOKENS, self._token_revision, CALL_TIMEOUT_S, 0)
+        if [copy.policy for copy in self._copies] != [policy] or reply.tokens is not None:
             await self._exchange_copies(CALL_TIMEOUT_S)
+            self._token_revision = reply.token_revision
         await self._write_copy()
 
     async def _exchange_copies(self, timeout_s: float) -> None:
         deadline = read_clock() + timeout_s
         async with self._lock:
             remaining_s = max(deadline - read_clock(), RETRY_INTERVAL_S)
-            self._copies = await self._site.call_leader(0, UPDATE_POLICY_COPY, self._copies, remaining_s)
+            copies = await self._site.call_leader(0, UPDATE_POLICY_COPY, self._copies, remaining_s)
+            # An emptied shard 0 has forgotten tokens that a backup still holds as valid.
+            digests = dict.fromkeys(
+                each for copy in (*self._copies, *copies) for each in copy.revoked_digests
+            )
+            revoked_digests = tuple(digests)[-MAX_TOKENS:]
+            self._copies = [msgspec.structs.replace(each, revoked_digests=revoked_digests) for each in copies]
 
     async def _write_copy(self) -> None:
         if self._copies:

@@ -8,6 +8,7 @@ from msgspec import UNSET, Meta, Struct, UnsetType, field, json
 from tenbridge.config import TokenRole
 from tenbridge.errors import InvalidRequestError
 from tenbridge.protocol.api import RequestBody
+from tenbridge.protocol.feature_levels import gate_field
 from tenbridge.protocol.policy import Quota, ShareFilter
 
 DEFAULT_TOKEN_LIFETIME_S = 90 * 86_400
@@ -43,6 +44,7 @@ class PolicyChange(RequestBody, frozen=True, kw_only=True):
 
     With `if_revision`, the change applies only to that revision. `reopen` ends the closure that follows a
     loss of data. With `if_closure_id`, it is refused if a further loss has closed the site.
+    It is also refused while a lost delete, private flag or withdrawal is undone, unless `accept_revived`.
     `share_filters` replaces all filters.
     """
 
@@ -62,6 +64,7 @@ class PolicyChange(RequestBody, frozen=True, kw_only=True):
     reopen: bool = False
     if_revision: Annotated[int, Meta(ge=-(1 << 62), le=1 << 62)] | None = None
     if_closure_id: Annotated[int, Meta(ge=0, le=1 << 62)] | None = None
+    accept_revived: Annotated[bool, gate_field(2)] = False
 
 
 class PolicyResponse(Struct, frozen=True, kw_only=True):

@@ -52,10 +52,10 @@ class DataLoss(Struct, frozen=True):
 
 
 class PolicyCopy(Struct, frozen=True):
-    """The policy as a node, a gateway or a backup holds it. A node has no `training`.
+    """The policy as a node, a gateway or a backup holds it.
 
-    Only a backup's copy has `revoked_digests`, those of its revoked tokens. `is_backup` is true only in
-    logs of earlier releases.
+    A node has neither `training` nor `revoked_digests`, those of the revoked tokens. `is_backup` is true only
+    in logs of earlier releases.
     """
 
     policy: SitePolicy

@@ -13,7 +13,7 @@ from tenbridge.protocol.method import Caller, Empty, Method
 MAX_BACKUP_ID_LENGTH = 64
 
 # A shard's relation to a backup.
-#   empty: no client has written to it.
+#   empty: no client has written to it, or created a watch.
 #   intact: its history contains the backup's.
 #   restoring: it is importing the backup.
 #   interrupted: it lost entries while it imported the backup, so every frame must be sent again.
@@ -49,10 +49,11 @@ class RestoreRequest(RequestBody, frozen=True):
 
 
 class RestoreProgress(Struct, frozen=True):
-    """Both lists are indexed by shard."""
+    """Both lists are indexed by shard. With `omits_watches`, shard 0 keeps its own watches and events."""
 
     statuses: list[ShardStatus]
     revisions: list[str]
+    omits_watches: Annotated[bool, gate_field(2, is_ignorable=True)] = False
 
 
 class RestoreResponse(Struct, frozen=True, omit_defaults=True):
@@ -66,6 +67,7 @@ class RestoreResponse(Struct, frozen=True, omit_defaults=True):
     unordered_count: int = 0
     intact_shards: list[int] = []
     kept_shards: list[int] = []
+    omits_watches: Annotated[bool, gate_field(2, is_ignorable=True)] = False
 
 
 class AcceptanceResponse(Struct, frozen=True, omit_defaults=True):
@@ -100,6 +102,7 @@ class ShardReport(Struct, frozen=True):
     document_count: int
     unfinished_backup_id: str
     refuses_writes: bool
+    omits_watches: Annotated[bool, gate_field(2, is_ignorable=True)] = False
 
 
 class ImportRequest(Struct, frozen=True):

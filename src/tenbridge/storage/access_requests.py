@@ -28,6 +28,7 @@ from tenbridge.protocol.documents import Document, decode_document
 from tenbridge.storage.commands import AddAccessRequestCommand, DecideAccessRequestCommand, PutCommand
 from tenbridge.storage.document_store import DocumentStore
 from tenbridge.storage.released_content import contains_excerpt, is_content_unchanged, select_content
+from tenbridge.storage.removals import record_removal
 
 # Per member and shard. Beyond `MAX_STORED_REQUESTS`, the oldest declined or ended request is removed.
 # Approved requests count toward neither limit: only the owner's approvers can add to them.
@@ -140,6 +141,8 @@ class AccessRequestStore:
                 )
             content = msgspec.json.encode(select_content(document, approval))
             record_digest = hashlib.sha256(record).digest()
+        if request.state == "approved":
+            record_removal(self._store, "withdrawn", [key])
         request = replace(
             request,
             state="approved" if approval else "declined",
@@ -262,6 +265,9 @@ class AccessRequestStore:
         """Return the number of each member's requests in `state`, or in any."""
         requests = (header.request for header in self._headers.values())
         return dict(Counter(each.requester_site for each in requests if state in (None, each.state)))
+
+    def list_approved_ids(self) -> list[str]:
+        return [key for key, header in self._headers.items() if header.request.state == "approved"]
 
     def list_requesters(self, site: str) -> set[str]:
         return {

@@ -124,7 +124,12 @@ class AccessState(msgspec.Struct):
             self.training = replace(self.training, train=False)
 
     def needs_policy_copy(self, copy: PolicyCopy) -> bool:
-        return self._precedes_loss(copy)
+        tokens = filter(None, map(self.tokens.get, copy.revoked_digests))
+        return self._precedes_loss(copy) or not all(token.is_revoked for token in tokens)
+
+    def create_copy(self) -> PolicyCopy:
+        revoked_digests = tuple(sha256 for sha256, token in self.tokens.items() if token.is_revoked)
+        return PolicyCopy(self.policy, self.training, revoked_digests=revoked_digests)
 
     def _precedes_loss(self, copy: PolicyCopy) -> bool:
         """The restrictions of a reset policy are nobody's choice, so they must not replace a real copy."""

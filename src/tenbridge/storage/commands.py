@@ -1,5 +1,7 @@
 """The entries of a shard's log. Tags and field order are part of the on-disk format."""
 
+from typing import Annotated
+
 import msgspec
 
 from tenbridge.protocol.access_api import AccessRequest
@@ -7,9 +9,9 @@ from tenbridge.protocol.access_requests import Decision
 from tenbridge.protocol.administration import AdminAction
 from tenbridge.protocol.backup import BackupPosition
 from tenbridge.protocol.configuration import ConfigureCommand
-from tenbridge.protocol.data_loss import DataLoss, PolicyCopy
+from tenbridge.protocol.data_loss import DataLoss, EntryId, PolicyCopy
 from tenbridge.protocol.documents import StoredPair, TrainingPair
-from tenbridge.protocol.feature_levels import encode_record
+from tenbridge.protocol.feature_levels import encode_record, gate_field
 from tenbridge.protocol.placement import SitePlacement
 from tenbridge.protocol.policy import SitePolicy, StoredToken, TrainingSettings
 from tenbridge.protocol.restore import RecoveryAction
@@ -314,11 +316,12 @@ class RestoreReferencesCommand(BaseCommand, tag=33):
 
 
 class ChangeRecoveryCommand(BaseCommand, tag=70):
-    """See `RecoveryState.apply_action`."""
+    """See `RecoveryState.apply_action`. `backup_entry` is the position of the backup to import."""
 
     action: RecoveryAction
     backup_id: str
     if_revision: str
+    backup_entry: Annotated[EntryId | None, gate_field(2)] = None
 
 
 class DiscardRowsCommand(BaseCommand, tag=71):

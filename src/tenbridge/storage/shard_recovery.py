@@ -10,6 +10,7 @@ from tenbridge.storage.access_requests import AccessRequestStore
 from tenbridge.storage.commands import ChangeRecoveryCommand, DiscardRowsCommand
 from tenbridge.storage.document_store import DocumentStore
 from tenbridge.storage.recovery_state import RecoveryState, ShardHistory
+from tenbridge.storage.removals import record_backup_entry
 from tenbridge.storage.term_history import TermHistory
 
 _STATE_KEY = b"R"
@@ -77,6 +78,8 @@ class ShardRecovery:
             return False
         if command.action == "discard":
             self._store.discard_references()
+        if command.action in ("begin", "discard"):
+            record_backup_entry(self._store, command.backup_entry)
         self._write_state(state)
         return True
 

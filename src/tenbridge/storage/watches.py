@@ -19,6 +19,8 @@ from tenbridge.errors import (
     TenbridgeError,
 )
 from tenbridge.limits import MAX_ENTRY_ITEMS
+from tenbridge.protocol.backup import WATCH_PREFIX
+from tenbridge.protocol.feature_levels import FIRST_LEVEL
 from tenbridge.protocol.generations import get_generation
 from tenbridge.protocol.watch_api import OwnedEvent
 from tenbridge.protocol.watches import (
@@ -193,13 +195,26 @@ class WatchStore:
         self._store.write_entry(_HEADER, _encode(self.header))
         return result
 
-    def import_entries(self, backup_id: str, entries: list[tuple[bytes, bytes]]) -> None:
-        """Two histories are never merged, so a shard that has had a watch keeps its own.
-
-        In key order, a watch follows everything that it needs, so an abandoned import leaves none incomplete.
-        """
-        if not entries or (self.header.next_number > 1 and self.header.imported_backup_id != backup_id):
+    def discard_entries(self) -> None:
+        """Prepare an import, from level 2 on. Sequence numbers continue, because they are cursors."""
+        if self._store.feature_level == FIRST_LEVEL or self.header.next_number == 1:
             return
+        self._store.delete_entries(WATCH_PREFIX)
+        self._store.record_removal()
+        sequence = self.header.last_sequence
+        self.header = WatchHeader(last_sequence=sequence, delivered_sequence=sequence)
+        self._store.write_entry(_HEADER, _encode(self.header))
+        self.watches, self._numbers, self.progress, self._query_bytes = {}, {}, {}, 0
+
+    def omits_import(self, backup_id: str) -> bool:
+        """Two histories are never merged, so a shard that has had a watch keeps its own until a discard."""
+        return self.header.next_number > 1 and self.header.imported_backup_id != backup_id
+
+    def import_entries(self, backup_id: str, entries: list[tuple[bytes, bytes]]) -> None:
+        """In key order, a watch follows all that it needs, so an abandoned import leaves none incomplete."""
+        if not entries or self.omits_import(backup_id):
+            return
+        last_sequence = self.header.last_sequence
         for key, value in entries:
             self._store.write_entry(key, value)
             if key == _HEADER:
@@ -210,6 +225,8 @@ class WatchStore:
             elif key.startswith(_WATCH) and (watch := _decode_watch(value)).number not in self.watches:
                 self._index_watch(watch)
         self.header.imported_backup_id, self.header.session_id = backup_id, ""
+        if self._store.feature_level > FIRST_LEVEL:
+            self.header.last_sequence = max(self.header.last_sequence, last_sequence)
         self._store.write_entry(_HEADER, _encode(self.header))
 
     def _index_watch(self, watch: StoredWatch) -> None:

@@ -20,12 +20,14 @@ from tenbridge.gateway.models import EncoderSlots
 from tenbridge.gateway.processes import messages
 from tenbridge.gateway.processes.channel import Channel
 from tenbridge.gateway.processes.metrics import export_metrics
+from tenbridge.gateway.removal_witness import REMOVAL_TIMEOUT_S
 from tenbridge.gateway.routes.status import CONNECT_WAIT_S
 from tenbridge.gateway.witnesses import COPY_TIMEOUT_S
 from tenbridge.logs import configure_logging
 from tenbridge.protocol.admin_api import AuditQuery
 from tenbridge.protocol.audit import AuditChunk
 from tenbridge.protocol.method import Empty
+from tenbridge.protocol.removals import RevivalReport
 from tenbridge.protocol.status import ProcessFigures
 from tenbridge.service import TaskSet, run_service
 
@@ -144,6 +146,14 @@ class ChildGateway(GatewayProcess):
                 await self._channel.call(messages.SAVE_POLICY_COPY, Empty())
         except TimeoutError:
             raise UnavailableError("the gateway's parent process did not copy the changed policy") from None
+
+    async def copy_removals(self, shard: int) -> None:
+        with contextlib.suppress(TimeoutError, UnavailableError):
+            async with asyncio.timeout(REMOVAL_TIMEOUT_S):
+                await self._channel.call(messages.COPY_REMOVALS, shard)
+
+    async def find_revived_items(self, accepts_items: bool) -> RevivalReport:
+        return await self._channel.call(messages.CHECK_REMOVALS, accepts_items)
 
     async def query_audit(self, query: AuditQuery) -> AuditChunk:
         return await self._channel.call(messages.QUERY_AUDIT, query)

@@ -26,6 +26,7 @@ from tenbridge.gateway.processes.pool import (
     ProcessPool,
     compute_process_count,
 )
+from tenbridge.gateway.removal_witness import RemovalWitness
 from tenbridge.gateway.site_id import SiteIdWitness
 from tenbridge.gateway.watches.poller import WatchPoller
 from tenbridge.gateway.watches.webhook import WebhookSender
@@ -35,6 +36,7 @@ from tenbridge.operations.metrics import ProcessMonitor
 from tenbridge.protocol.admin_api import AuditQuery
 from tenbridge.protocol.audit import AuditChunk
 from tenbridge.protocol.method import Empty
+from tenbridge.protocol.removals import RevivalReport
 from tenbridge.protocol.status import ProcessFigures
 from tenbridge.service import TaskSet
 from tenbridge.storage.feature_level import FeatureLevelFile
@@ -73,14 +75,23 @@ class ParentGateway(GatewayProcess):
         )
         self._slots.start(self.tasks)
         start_software_reports(self.site, level_file, self.tasks)
-        for witness_type in (SiteIdWitness, PositionWitness):
-            witness_type(config.data_directory, self.site, self.tasks)
+        SiteIdWitness(config.data_directory, self.site, self.tasks)
+        positions = PositionWitness(config.data_directory, self.site, self.tasks)
+        self._removal_witness = RemovalWitness(
+            config.data_directory, self.site, lambda: level_file.level, positions.get_positions, self.tasks
+        )
         webhook = WebhookSender(config.webhook, self.site, self.registry, self.tasks)
         WatchPoller(self.network, self.versions, webhook, self.tasks)
         self._policy_witness = PolicyWitness(config.data_directory, self.site, self.tasks)
 
     async def save_policy_copy(self) -> None:
         await self._policy_witness.save_copy()
+
+    async def copy_removals(self, shard: int) -> None:
+        await self._removal_witness.copy_removals(shard)
+
+    async def find_revived_items(self, accepts_items: bool) -> RevivalReport:
+        return await self._removal_witness.find_revived_items(accepts_items)
 
     async def expire_tokens(self) -> None:
         self.named_tokens.expire_copy()
@@ -142,6 +153,8 @@ class ParentGateway(GatewayProcess):
         channel.register(messages.READ_FIGURES, lambda _: self.read_figures())
         channel.register(messages.RENDER_METRICS, lambda _: self.render_metrics())
         channel.register(messages.SAVE_POLICY_COPY, lambda _: self.save_policy_copy())
+        channel.register(messages.COPY_REMOVALS, self.copy_removals)
+        channel.register(messages.CHECK_REMOVALS, self.find_revived_items)
         channel.register(messages.EXPIRE_TOKENS, lambda _: self.expire_tokens())
         tasks.run_periodically(
             partial(self._exchange_state, child), SAMPLE_INTERVAL_S, "exchange state with a child"

@@ -182,7 +182,8 @@ class RestoreRoutes:
         for (shard, action), report in zip(actions.items(), await self._call_leaders(requests), strict=True):
             check_action_result(shard, action, report)
             reports[shard] = report
-        return RestoreProgress([each.status for each in reports], [each.revision for each in reports])
+        statuses, revisions = [each.status for each in reports], [each.revision for each in reports]
+        return RestoreProgress(statuses, revisions, reports[0].omits_watches)
 
     async def _call_leaders(self, requests: list[RecoveryRequest]) -> list[ShardReport]:
         calls = (
@@ -305,8 +306,7 @@ def _parse_policy(value: bytes) -> PolicyCopy:
         access = msgspec.msgpack.decode(value, type=ControlState).access
     except (ValueError, RecursionError) as error:
         raise InvalidRequestError("the policy in section=state is invalid") from error
-    revoked_digests = tuple(sha256 for sha256, token in access.tokens.items() if token.is_revoked)
-    return PolicyCopy(access.policy, access.training, revoked_digests=revoked_digests)
+    return access.create_copy()
 
 
 def _parse_pair(key: bytes, value: bytes) -> tuple[str, StoredPair]:

@@ -51,7 +51,7 @@ def plan_start(
         raise ConflictError(
             f"nothing was restored, because shards={conflicts} are neither empty nor known to contain "
             f"backup_id={request.backup_id}: {'; '.join(descriptions)}. For each, pass --discard-shard N to "
-            "replace its documents by the backup's, or --keep-shard N to omit the backup's",
+            "replace its documents and watches by the backup's, or --keep-shard N to omit the backup's",
             shards=conflicts,
         )
     return actions

@@ -10,6 +10,7 @@ import msgspec
 
 from tenbridge.errors import ConflictError
 from tenbridge.node.documents.partial_records import PartialRecordRemover
+from tenbridge.node.documents.removals import RemovalService
 from tenbridge.node.documents.revived_chunks import RevivedChunkService
 from tenbridge.node.documents.service import DocumentService
 from tenbridge.node.state.data_loss import DataLossGuard
@@ -19,6 +20,7 @@ from tenbridge.protocol.data_loss import PolicyCopy
 from tenbridge.protocol.documents import Document
 from tenbridge.protocol.method import Empty, Identity
 from tenbridge.protocol.policy import READ_POLICY
+from tenbridge.protocol.removals import REMOVALS_LEVEL
 from tenbridge.protocol.restore import (
     AWAIT_CHUNK_LINKS,
     CONFIRM_OPEN_SITE,
@@ -67,6 +69,7 @@ class RestoreService:
         self._loss_guard = loss_guard
         self._revived_chunks = RevivedChunkService(network, shards, tasks)
         self._partial_records = PartialRecordRemover(self._site, tasks)
+        RemovalService(network, shards)
         network.register(UPDATE_RECOVERY, self._update_recovery)
         network.register(IMPORT_ENTRIES, self._import_entries)
         network.register(RESTORE_POLICY, self._restore_policy)
@@ -96,6 +99,8 @@ class RestoreService:
             elif replica.state.recovery.refuses_writes:
                 await self._revived_chunks.link_parent_records(replica)
             command = ChangeRecoveryCommand(request.action, request.backup.backup_id, request.if_revision)
+            if starts_import and replica.state.store.feature_level >= REMOVALS_LEVEL:
+                command.backup_entry = request.backup.last_entry
             if request.action == "keep" and replica.state.recovery.state.is_restoring:
                 await self._abandon_import(replica, command)
             else:
@@ -217,13 +222,16 @@ class RestoreService:
 
 def _create_report(replica: ShardReplica, backup: BackupReference) -> ShardReport:
     recovery = replica.state.recovery
+    status = recovery.state.classify_shard(recovery.read_history(), backup)
+    has_own_watches = replica.state.watches.omits_import(backup.backup_id)
     return ShardReport(
-        recovery.state.classify_shard(recovery.read_history(), backup),
+        "diverged" if status == "empty" and has_own_watches else status,
         recovery.revision,
         replica.state.term_history.last_entry,
         replica.rows.live_count,
         recovery.state.backup_id if recovery.state.is_restoring else "",
         recovery.refuses_writes,
+        status == "restoring" and has_own_watches,
     )
 
 

@@ -272,8 +272,7 @@ class DataLossGuard:
         replica.require_witnessed_entries(caller.name)
         if replica.record is None or get_generation(replica.state.applied_term) != replica.log.generation:
             raise UnavailableError("shard 0 may not yet know that it has lost the policy")
-        access = replica.state.control.access
-        return [PolicyCopy(access.policy, access.training)]
+        return [replica.state.control.access.create_copy()]
 
     async def _reinstate_policy(self, replica: ShardReplica, copies: Iterable[PolicyCopy]) -> None:
         for copy in copies:

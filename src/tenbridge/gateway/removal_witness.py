@@ -1,0 +1,113 @@
+"""A gateway's copy of its site's removals, which keeps a restored site closed until they are repeated.
+
+The copy has no texts, and so cannot tell a lost delete from one half of a lost replacement. It therefore
+never changes a document (journal/bugs/restore-revives-deletes.md).
+"""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import Callable, Mapping
+from contextlib import suppress
+from pathlib import Path
+
+from tenbridge.clock import read_clock
+from tenbridge.errors import TenbridgeError, UnavailableError
+from tenbridge.gateway.removal_file import RemovalFile
+from tenbridge.protocol.data_loss import EntryId
+from tenbridge.protocol.removals import (
+    FIND_RETAINED_INDEXES,
+    FIND_REVIVED_ITEMS,
+    MAX_REVIVED_ITEMS,
+    READ_REMOVALS,
+    REMOVALS_LEVEL,
+    RemovalsRequest,
+    RetentionRequest,
+    RevivalReport,
+    RevivalRequest,
+)
+from tenbridge.service import TaskSet, call_for_each
+from tenbridge.transport.network import SiteClient
+
+POLL_INTERVAL_S = 1.0
+# A write waits this long for the copy of its removal. The next poll copies it otherwise.
+REMOVAL_TIMEOUT_S = 1.0
+CHECK_TIMEOUT_S = 30.0
+
+
+class RemovalWitness:
+    """`read_positions` returns the newest committed entries that the gateway has seen."""
+
+    def __init__(
+        self,
+        directory: Path,
+        site: SiteClient,
+        read_level: Callable[[], int],
+        read_positions: Callable[[], Mapping[int, EntryId]],
+        tasks: TaskSet,
+    ) -> None:
+        self._site = site
+        self._read_level = read_level
+        self._read_positions = read_positions
+        self._file = RemovalFile(directory / f"removals-{site.entry.shard_count}.sqlite", tasks)
+        self._locks: defaultdict[int, asyncio.Lock] = defaultdict(asyncio.Lock)
+        # By shard: when the last complete copy began, and the position that the last poll has covered.
+        self._copy_times: dict[int, float] = {}
+        self._polled_entries: dict[int, EntryId] = {}
+        tasks.run_periodically(self._poll_shards, POLL_INTERVAL_S, "copy the removals")
+
+    async def copy_removals(self, shard: int) -> None:
+        """Call it before acknowledging a removal. The removal is committed, so no failure is raised."""
+        with suppress(TenbridgeError, TimeoutError):
+            async with asyncio.timeout(REMOVAL_TIMEOUT_S):
+                await self._copy_shard(shard)
+
+    async def find_revived_items(self, accepts_items: bool) -> RevivalReport:
+        """With `accepts_items`, forget the undone removals, so that no later closure reports them again."""
+        shards = range(self._site.entry.shard_count)
+        reports = await asyncio.gather(*(self._check_shard(shard, accepts_items) for shard in shards))
+        parts = [part for each in reports for part in each]
+        items = [item for part in parts for item in part.items]
+        return RevivalReport(sum(part.item_count for part in parts), items[:MAX_REVIVED_ITEMS])
+
+    async def _check_shard(self, shard: int, accepts_items: bool) -> list[RevivalReport]:
+        await self._copy_shard(shard)
+        if not (first_indexes := await self._file.read_first_indexes(shard)):
+            return []
+        retained_indexes = await self._site.call_leader(
+            shard, FIND_RETAINED_INDEXES, RetentionRequest(shard, first_indexes), CHECK_TIMEOUT_S
+        )
+        reports = []
+        async for removals in self._file.read_pages(shard, retained_indexes):
+            request = RevivalRequest(shard, removals)
+            reports.append(await self._site.call_leader(shard, FIND_REVIVED_ITEMS, request, CHECK_TIMEOUT_S))
+            if accepts_items:
+                await self._file.delete_removals(shard, reports[-1].positions)
+        return reports
+
+    async def _poll_shards(self) -> None:
+        async def poll_shard(item: tuple[int, EntryId]) -> None:
+            shard, entry = item
+            if self._read_level() >= REMOVALS_LEVEL and self._polled_entries.get(shard) != entry:
+                await self._copy_shard(shard)
+                self._polled_entries[shard] = entry
+
+        await call_for_each(poll_shard, list(self._read_positions().items()))
+
+    async def _copy_shard(self, shard: int) -> None:
+        """Concurrent callers share one copy."""
+        if self._read_level() < REMOVALS_LEVEL:
+            return
+        call_time = read_clock()
+        async with self._locks[shard]:
+            while self._copy_times.get(shard, -1.0) <= call_time:
+                start_time = read_clock()
+                request = RemovalsRequest(shard, await self._file.read_last_position(shard))
+                try:
+                    page = await self._site.call_leader(shard, READ_REMOVALS, request, REMOVAL_TIMEOUT_S)
+                except TenbridgeError as error:
+                    raise UnavailableError(
+                        f"shard={shard} did not list its removals: {error.detail}"
+                    ) from error
+                self._file.add_removals(shard, page.removals)
+                if page.is_last:
+                    self._copy_times[shard] = start_time

@@ -1,0 +1,139 @@
+"""Serves a shard's removals to the gateways, and finds the documents and approvals that lack one."""
+
+import asyncio
+from collections.abc import Callable, Iterator
+from typing import NamedTuple
+
+from tenbridge.node.state.shards import LocalShards, ShardReplica
+from tenbridge.protocol.chunk_ids import get_record_id
+from tenbridge.protocol.documents import hash_document_id
+from tenbridge.protocol.method import Identity
+from tenbridge.protocol.removals import (
+    DIGEST_BYTES,
+    FIND_RETAINED_INDEXES,
+    FIND_REVIVED_ITEMS,
+    MAX_REVIVED_ITEMS,
+    READ_REMOVALS,
+    Removal,
+    RemovalPosition,
+    RemovalsPage,
+    RemovalsRequest,
+    RetentionRequest,
+    RevivalReport,
+    RevivalRequest,
+    RevivedItem,
+)
+from tenbridge.storage.chunk_links import count_legacy_rows
+from tenbridge.storage.removals import find_imported_index, find_logged_index, read_removals
+from tenbridge.storage.rows import RowSnapshot
+from tenbridge.transport.network import Network
+
+ROWS_PER_SCAN = 65_536
+
+
+class _ShardView(NamedTuple):
+    """The rows below `imported_row_count` came from an import or an earlier release."""
+
+    rows: RowSnapshot
+    shared_rows: RowSnapshot
+    imported_row_count: int
+    get_row_term: Callable[[int], int]
+    approved_ids: list[str]
+    import_index: int
+    logged_indexes: dict[int, int]
+    imported_indexes: dict[int, int]
+
+
+class RemovalService:
+    def __init__(self, network: Network, shards: LocalShards) -> None:
+        self._shards = shards
+        network.register(READ_REMOVALS, self._read_removals)
+        network.register(FIND_RETAINED_INDEXES, self._find_retained_indexes)
+        network.register(FIND_REVIVED_ITEMS, self._find_revived_items)
+
+    async def _read_removals(self, caller: Identity, request: RemovalsRequest) -> RemovalsPage:
+        replica = self._shards.get_replica(request.shard)
+        replica.require_leadership()
+        return read_removals(replica.state.store, request.last_position)
+
+    async def _find_retained_indexes(self, caller: Identity, request: RetentionRequest) -> dict[int, int]:
+        state = (await self._confirm_leader(caller, request.shard)).state
+        return {
+            term: max(
+                find_imported_index(state.store, term),
+                find_logged_index(state.term_history, term)
+                if index > state.recovery.state.import_index
+                else 0,
+            )
+            for term, index in request.first_indexes.items()
+        }
+
+    async def _find_revived_items(self, caller: Identity, request: RevivalRequest) -> RevivalReport:
+        state = (await self._confirm_leader(caller, request.shard)).state
+        store, terms = state.store, {each.term for each in request.removals}
+        view = _ShardView(
+            store.rows,
+            store.shared_rows,
+            count_legacy_rows(store),
+            store.get_row_term,
+            state.access_requests.list_approved_ids(),
+            state.recovery.state.import_index,
+            {term: find_logged_index(state.term_history, term) for term in terms},
+            {term: find_imported_index(store, term) for term in terms},
+        )
+        return await asyncio.to_thread(_create_report, view, request.removals)
+
+    async def _confirm_leader(self, caller: Identity, shard: int) -> ShardReplica:
+        replica = await self._shards.get_replica(shard).confirm_leadership()
+        replica.require_witnessed_entries(caller.name)
+        return replica
+
+
+def _create_report(view: _ShardView, removals: list[Removal]) -> RevivalReport:
+    """Blocks, because it hashes the id of every live row."""
+    lost_removals = [each for each in removals if not _is_retained(view, each)]
+    digests = {digest for each in lost_removals for digest in _split_digests(each)}
+    rows = {}
+    for start in range(0, view.rows.row_count if digests else 0, ROWS_PER_SCAN):
+        for row in view.rows.find_live_rows(start, start + ROWS_PER_SCAN).tolist():
+            if (digest := hash_document_id(view.rows.get_id(row))) in digests:
+                rows[digest] = row
+    approved_ids = {hash_document_id(each.encode()): each for each in view.approved_ids}
+    items: dict[str, RevivedItem] = {}
+    positions: dict[RemovalPosition, None] = {}
+    for removal in lost_removals:
+        for digest in _split_digests(removal):
+            if removal.kind == "withdrawn":
+                revived_id = None if _is_logged(view, removal) else approved_ids.get(digest)
+            elif (found_row := rows.get(digest)) is not None and _lacks_removal(view, found_row, removal):
+                revived_id = get_record_id(view.rows.get_id(found_row).decode())
+            else:
+                revived_id = None
+            if revived_id is not None:
+                items[revived_id] = RevivedItem(removal.kind, revived_id)
+                positions[removal.term, removal.log_index] = None
+    return RevivalReport(len(items), list(items.values())[:MAX_REVIVED_ITEMS], list(positions))
+
+
+def _split_digests(removal: Removal) -> Iterator[bytes]:
+    digests = removal.digests
+    return (digests[start : start + DIGEST_BYTES] for start in range(0, len(digests), DIGEST_BYTES))
+
+
+def _is_logged(view: _ShardView, removal: Removal) -> bool:
+    return removal.log_index <= view.logged_indexes[removal.term]
+
+
+def _is_retained(view: _ShardView, removal: Removal) -> bool:
+    """An import replaces the effects of the entries before it by those of the backup."""
+    is_applied = _is_logged(view, removal) and removal.log_index > view.import_index
+    return is_applied or removal.log_index <= view.imported_indexes[removal.term]
+
+
+def _lacks_removal(view: _ShardView, row: int, removal: Removal) -> bool:
+    """Return whether the live `row` precedes the lost `removal`, and is visible although that hid it."""
+    if removal.kind == "private" and not view.shared_rows.is_live(row):
+        return False
+    if row < view.imported_row_count:
+        return True
+    return view.get_row_term(row) <= removal.term and not _is_logged(view, removal)

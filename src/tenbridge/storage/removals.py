@@ -1,0 +1,66 @@
+"""A shard's history of removals, which gateways copy. See `gateway/removal_witness.py`."""
+
+import struct
+import sys
+from collections.abc import Iterable
+
+from tenbridge.protocol.data_loss import EntryId
+from tenbridge.protocol.documents import hash_document_id
+from tenbridge.protocol.removals import REMOVALS_LEVEL, Removal, RemovalKind, RemovalPosition, RemovalsPage
+from tenbridge.storage.document_store import DocumentStore
+from tenbridge.storage.term_history import TermHistory
+
+MAX_PAGE_REMOVALS = 256
+MAX_PAGE_BYTES = 256 * 1024
+
+_REMOVAL = b"G"  # term, log index, number of the kind -> digests
+_KEY = struct.Struct(">QQB")
+_KINDS: tuple[RemovalKind, ...] = ("deleted", "private", "withdrawn")
+_BACKUP_ENTRY_VALUE = "backup_entry"
+
+
+def record_removal(store: DocumentStore, kind: RemovalKind, ids: Iterable[bytes]) -> None:
+    """Call it at most once for each `kind` in a log entry."""
+    if store.feature_level >= REMOVALS_LEVEL and (digests := b"".join(map(hash_document_id, ids))):
+        key = _KEY.pack(store.applied_term, store.applied_index + 1, _KINDS.index(kind))
+        store.write_entry(_REMOVAL + key, digests)
+
+
+def record_private_puts(store: DocumentStore, ids: list[bytes]) -> None:
+    """Call it before saving `ids` as private. Only those that replace a shared document remove anything."""
+    rows = zip(ids, store.find_live_rows(ids), strict=True)
+    is_shared = store.shared_rows.is_live
+    record_removal(store, "private", (each for each, row in rows if row is not None and is_shared(row)))
+
+
+def record_backup_entry(store: DocumentStore, entry: EntryId | None) -> None:
+    """Note the position of the backup that the shard starts to import, or that it is unknown."""
+    if store.feature_level >= REMOVALS_LEVEL:
+        store.write_value(_BACKUP_ENTRY_VALUE, (entry.term, entry.log_index) if entry else (0, 0))
+
+
+def read_removals(store: DocumentStore, last_position: RemovalPosition) -> RemovalsPage:
+    """A page ends between two log entries."""
+    removals: list[Removal] = []
+    byte_count = 0
+    for key, digests in store.scan_items(_REMOVAL, _KEY.pack(*last_position, len(_KINDS))):
+        term, log_index, kind_number = _KEY.unpack(key)
+        is_full = len(removals) >= MAX_PAGE_REMOVALS or byte_count >= MAX_PAGE_BYTES
+        if is_full and (term, log_index) != (removals[-1].term, removals[-1].log_index):
+            return RemovalsPage(removals, is_last=False)
+        removals.append(Removal(term, log_index, _KINDS[kind_number], digests))
+        byte_count += len(digests)
+    return RemovalsPage(removals, is_last=True)
+
+
+def find_logged_index(history: TermHistory, term: int) -> int:
+    """Return the last index of `term` in the shard's own history, or 0."""
+    return entry.log_index if (entry := history.find_last_entry(term)) else 0
+
+
+def find_imported_index(store: DocumentStore, term: int) -> int:
+    """Return the last index of `term` that precedes the backup which the shard has imported, or 0."""
+    backup_term, backup_index = store.read_value(_BACKUP_ENTRY_VALUE, tuple[int, int], (0, 0))
+    if term == backup_term:
+        return backup_index
+    return sys.maxsize if term < backup_term else 0
