@@ -74,7 +74,12 @@ def set_site_hedge_delay(min_delay_s: float) -> None:
 
 def wait_for_records_separately() -> None:
     """The first search of a batch starts an audit block by itself."""
-    RecordWaits.wait_for_records = lambda waits, *deadline: waits.audit.wait_for_records(*deadline)
+
+    async def flush_records(waits, deadline) -> bool:
+        await waits.audit.flush()
+        return True
+
+    RecordWaits.wait_for_records = flush_records
 
 
 def fetch_documents_after_the_merge() -> None:
@@ -89,8 +94,8 @@ def keep_backlog_limit_during_searches() -> None:
 def skip_audit_wait() -> None:
     """The most that a gateway could gain by writing a search's record during the round trip."""
 
-    async def return_at_once(waits, deadline=math.inf) -> None:
-        pass
+    async def return_at_once(waits, deadline) -> bool:
+        return True
 
     RecordWaits.wait_for_records = return_at_once
 
@@ -181,6 +186,7 @@ def ignore_urgency() -> None:
 def skip_node_audit_wait() -> None:
     """A node sends hits before their record is durable, so a crash can lose the record of a disclosure."""
     log.AuditLog.call_after_flush = lambda audit, mark, timeout_s, callback: callback()
+    log.AuditLog.is_durable = lambda audit, mark: True
 
 
 def set_sync_time(duration_s: float) -> None:

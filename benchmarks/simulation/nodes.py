@@ -148,6 +148,9 @@ class SimulatedAudit:
             self._due_time = time
             process.scheduler.schedule_call(time, self._write_block)
 
+    def is_durable(self, mark: None) -> bool:
+        return True
+
     def call_after_flush(self, mark: None, timeout_s: float, callback: Callable[[], object]) -> None:
         self._callbacks.append(callback)
 

@@ -1,4 +1,4 @@
-"""Crashes with real fsyncs. The record timeout is extended, so that no fsync counts as slow."""
+"""Crashes with real fsyncs."""
 
 from concurrent.futures import ThreadPoolExecutor
 
@@ -13,7 +13,7 @@ from tests.process.support import apply_patches, create_cluster, restore_cluster
 def cluster(tmp_path_factory):
     topology = {"sites": 2, "shards": 1, "replicas": 1, "nodes_per_site": 1}
     with (
-        apply_patches("simulate_disk_faults", "extend_audit_record_timeout"),
+        apply_patches("simulate_disk_faults"),
         create_cluster(tmp_path_factory.mktemp("durable"), **topology) as cluster,
     ):
         yield cluster

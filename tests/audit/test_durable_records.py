@@ -1,19 +1,15 @@
 """Records are durable before the response, and what is awaited meanwhile is checked again."""
 
-import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from tenbridge.audit.log import RECORD_TIMEOUT_S
 from tests.audit.support import read_log, stall_audit_disk
 from tests.process.support import apply_patches, create_cluster, get_data_directory
 from tests.support import wait_until
 
 GATEWAY, OWNER_NODE = "site-00-gateway-0", "site-01-node-0"
 REQUEST_COUNT = 20
-# A timer of the event loop can fire slightly early.
-MIN_RECORD_WAIT_S = 0.9 * RECORD_TIMEOUT_S
 
 
 @pytest.fixture(scope="module")
@@ -24,24 +20,6 @@ def cluster(tmp_path_factory):
         create_cluster(tmp_path_factory.mktemp("durable"), **topology) as cluster,
     ):
         yield cluster
-
-
-def measure_duration(function):
-    start_time = time.monotonic()
-    function()
-    return time.monotonic() - start_time
-
-
-def wait_for_fast_write(cluster, name, send_request):
-    """On a busy machine any write can count as slow, which suspends the waits for records."""
-    auditor = cluster.create_client(cluster.get_process(name).site, "auditor")
-
-    def write_record():
-        send_request()
-        # An audit query returns only after the write of all earlier records.
-        auditor.query_audit(request_id="0" * 32, include_nodes=name != GATEWAY)
-
-    wait_until(lambda: measure_duration(write_record) < RECORD_TIMEOUT_S / 2)
 
 
 @pytest.mark.parametrize(("name", "kind"), [(GATEWAY, "search"), (OWNER_NODE, "search"), (GATEWAY, "put")])
@@ -55,13 +33,8 @@ def test_crash_loses_no_record_of_an_answered_request(cluster, gateway, name, ki
             response = gateway.send("PUT", "/v1/documents/case", "loader", {"text": "cash"})
             request_ids.add(response.raise_for_status().headers["X-Request-Id"])
 
-    def is_answered_before_record_timeout():
-        wait_for_fast_write(cluster, name, send_request)
-        return measure_duration(send_request) < MIN_RECORD_WAIT_S
-
     for _ in range(REQUEST_COUNT):
         send_request()
-    wait_until(is_answered_before_record_timeout)
     cluster.kill(name)
     records = read_log(cluster, name, kind="request" if name == GATEWAY else "foreign_search")
     assert request_ids <= {record.request_id for record in records}
@@ -69,12 +42,11 @@ def test_crash_loses_no_record_of_an_answered_request(cluster, gateway, name, ki
 
 @pytest.mark.parametrize("name", [GATEWAY, OWNER_NODE])
 def test_search_waits_for_its_record(cluster, gateway, name):
-    def send_search():
-        assert "hits" in gateway.search("cash", timeout_ms=30_000)
-
-    wait_for_fast_write(cluster, name, send_search)
-    with stall_audit_disk(cluster, name):
-        assert measure_duration(send_search) >= MIN_RECORD_WAIT_S
+    with ThreadPoolExecutor(1) as executor, stall_audit_disk(cluster, name):
+        search = executor.submit(gateway.search, "cash", timeout_ms=30_000)
+        with pytest.raises(TimeoutError):
+            search.result(timeout=1)
+    assert "hits" in search.result()
 
 
 def test_ids_of_a_deletion_are_durable_before_it_commits(cluster, gateway):
@@ -93,19 +65,16 @@ def test_ids_of_a_deletion_are_durable_before_it_commits(cluster, gateway):
 
 def test_write_waits_for_its_record_before_it_starts(cluster, gateway):
     def put_text(text):
-        gateway.send("PUT", "/v1/documents/case", "loader", {"text": text}).raise_for_status()
+        return gateway.send("PUT", "/v1/documents/case", "loader", {"text": text}).status_code
 
     def has_reached_node():
         return any(b"unrecorded text" in path.read_bytes() for path in log_paths)
 
-    wait_for_fast_write(cluster, GATEWAY, lambda: put_text("cash"))
     log_paths = list(get_data_directory(cluster, "site-00-node-0").glob("log/*/log/*"))
-    with ThreadPoolExecutor(1) as executor, stall_audit_disk(cluster, GATEWAY):
-        start_time, put = time.monotonic(), executor.submit(put_text, "unrecorded text")
-        while not (put.done() or has_reached_node()):
-            time.sleep(0.001)
-        assert time.monotonic() - start_time >= MIN_RECORD_WAIT_S
-    assert has_reached_node()
+    with stall_audit_disk(cluster, GATEWAY):
+        assert put_text("unrecorded text") == 503
+    assert not has_reached_node()
+    assert put_text("unrecorded text") == 200 and has_reached_node()
 
 
 def test_owner_records_a_search_that_was_cancelled_before_its_dispatch(cluster, gateway):

@@ -14,10 +14,9 @@ from tests.support.async_waiting import wait_until
 
 @pytest.fixture
 def syncs(monkeypatch):
-    """Each fdatasync waits for one release of this semaphore, and no wait for a record times out."""
+    """Each fdatasync waits for one release of this semaphore."""
     semaphore = threading.Semaphore(0)
     monkeypatch.setattr(os, "fdatasync", lambda descriptor: semaphore.acquire(timeout=60))
-    monkeypatch.setattr(log, "RECORD_TIMEOUT_S", 600)
     return semaphore
 
 
@@ -60,8 +59,7 @@ def test_urgent_record_ends_the_interval_for_all_waiting_records(tmp_path, monke
         await wait_until(lambda: released_indexes == [0, 1, 2])
         assert audit.is_durable(mark)
 
-    for name in ("GROUP_COMMIT_INTERVAL_S", "RECORD_TIMEOUT_S"):
-        monkeypatch.setattr(log, name, 600)
+    monkeypatch.setattr(log, "GROUP_COMMIT_INTERVAL_S", 600)
     monkeypatch.setattr(log, "THREAD_IDLE_TIMEOUT_S", idle_timeout_s)
     asyncio.run(write_records())
     assert sum(map(chain.count_digests, chain.list_files(tmp_path))) == 2
@@ -97,7 +95,6 @@ def test_failed_write_ends_the_wait_and_keeps_the_record(tmp_path, monkeypatch):
         await audit.flush()
         assert states == [(False, False)] and audit.is_durable(mark) and audit.is_writable
 
-    monkeypatch.setattr(log, "RECORD_TIMEOUT_S", 600)
     asyncio.run(write_records())
     assert read_indexes(tmp_path) == [0]
 

@@ -1,45 +1,83 @@
-"""A slow audit disk neither fails nor stalls searches and writes."""
+"""With a slow audit disk, a request waits for its record, goes to another process, or gets 503."""
 
 import asyncio
 import os
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager
 
 import pytest
 
-from tenbridge.audit import chain, log
 from tenbridge.clock import read_clock
-from tests.audit.support import open_log, read_log, stall_audit_disk
-from tests.process.support import apply_patches, create_cluster
-from tests.support import async_waiting, wait_until
+from tenbridge.errors import UnavailableError
+from tenbridge.web.record_waits import RecordWaits
+from tests.audit.support import open_log, read_log, read_records, stall_audit_disk
+from tests.process.support import Gateway, apply_patches, create_cluster, get_data_directory
+from tests.support import wait_until
 
 GATEWAY, OWNER_NODE = "site-00-gateway-0", "site-01-node-0"
-REQUEST_COUNT = 20
+REQUEST_COUNT = 5
 
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
-    topology = {"sites": 2, "shards": 1, "replicas": 1, "nodes_per_site": 1}
+    topology = {"sites": 2, "shards": 1, "gateways_per_site": 2}
     with (
         apply_patches("simulate_disk_faults"),
-        create_cluster(tmp_path_factory.mktemp("slow_disk"), **topology) as cluster,
+        create_cluster(tmp_path_factory.mktemp("slow_disk"), {"max_hedges": 0}, **topology) as cluster,
     ):
         yield cluster
 
 
-@pytest.mark.parametrize("name", [GATEWAY, OWNER_NODE])
-def test_searches_are_answered_and_recorded_later(cluster, gateway, name):
-    with stall_audit_disk(cluster, name):
-        responses = [gateway.search("cash", timeout_ms=5_000, exact=bool(index % 2)) for index in range(4)]
-    assert all("hits" in response for response in responses)
-    request_ids = {response["request_id"] for response in responses}
-    wait_until(lambda: request_ids <= {record.request_id for record in read_log(cluster, name)})
+def list_request_ids(cluster, *names):
+    return {record.request_id for name in names for record in read_log(cluster, name)}
 
 
-def test_write_is_answered_while_a_read_waits_for_its_record(cluster, gateway):
+@contextmanager
+def delay_audit_disks(cluster, delay_ms, *names):
+    markers = [get_data_directory(cluster, name) / "audit.delay-fsync" for name in names]
+    for marker in markers:
+        marker.write_bytes(bytes(delay_ms))
+    try:
+        yield
+    finally:
+        for marker in markers:
+            marker.write_bytes(b"")
+
+
+def test_other_nodes_answer_for_one_with_a_stalled_disk(cluster, gateway):
+    other_nodes = [name for name in cluster.list_names("node", "site-01") if name != OWNER_NODE]
+    with stall_audit_disk(cluster, OWNER_NODE):
+        responses = [gateway.search("cash", timeout_ms=60_000, exact=bool(index % 2)) for index in range(6)]
+    assert [response["missing_sites"] for response in responses] == [[]] * 6
+    assert {response["request_id"] for response in responses} <= list_request_ids(cluster, *other_nodes)
+
+
+def test_site_whose_disks_all_stall_sends_no_hits(cluster, gateway):
+    with ExitStack() as stalls:
+        for name in cluster.list_names("node", "site-01"):
+            stalls.enter_context(stall_audit_disk(cluster, name))
+        assert gateway.search("cash", filter={"site": "site-01"})["status"] == 503
+
+
+def test_gateway_with_a_stalled_disk_refuses_and_the_client_uses_another(cluster, gateway):
+    with stall_audit_disk(cluster, GATEWAY), ThreadPoolExecutor(3) as executor:
+        requests = [
+            ("POST", "/v1/search", "analyst", {"query": "cash"}),
+            ("PUT", "/v1/documents/refused", "loader", {"text": "cash"}),
+            ("GET", "/v1/documents/absent", "loader"),
+        ]
+        responses = list(executor.map(lambda arguments: gateway.send(*arguments), requests))
+        assert [response.status_code for response in responses] == [503] * 3
+        cluster.create_client(role="loader").put_document("accepted", "cash")
+        assert cluster.create_client().search("cash").hits
+    assert gateway.send("GET", "/v1/documents/refused", "loader").status_code == 404
+
+
+def test_read_waits_for_its_record(cluster, gateway):
+    gateway.send("PUT", "/v1/documents/case", "loader", {"text": "cash"}).raise_for_status()
     with ThreadPoolExecutor(1) as executor, stall_audit_disk(cluster, GATEWAY):
-        put = executor.submit(gateway.send, "PUT", "/v1/documents/case", "loader", {"text": "cash"})
-        assert put.result(timeout=log.WRITE_TIMEOUT_S / 2).status_code == 200
         read = executor.submit(gateway.send, "GET", "/v1/documents/case", "loader")
         with pytest.raises(TimeoutError):
             read.result(timeout=1)
@@ -47,67 +85,71 @@ def test_write_is_answered_while_a_read_waits_for_its_record(cluster, gateway):
 
 
 @pytest.mark.parametrize("name", [GATEWAY, OWNER_NODE])
-def test_status_names_a_stalled_disk_while_searches_continue(cluster, gateway, name):
-    client = cluster.create_client(cluster.get_process(name).site)
-    expected_problem = f"{name} needs over 5 s for a write to its audit disk, which delays reads"
+def test_status_names_a_stalled_disk(cluster, gateway, name):
+    status_gateway = Gateway(cluster, cluster.get_process(name).site)
+    expected_problem = f"{name} needs over 5 s for a write to its audit disk, which delays or fails requests"
+
+    def get_status():
+        return status_gateway.send("GET", "/v1/status", "analyst").json()
+
+    def has_problem():
+        gateway.search("cash", timeout_ms=200)
+        return expected_problem in get_status()["problems"]
+
     with stall_audit_disk(cluster, name):
-        gateway.search("cash")
-        wait_until(lambda: expected_problem in client.get_status().problems, 15)
-        assert not client.get_status().healthy
-        assert "hits" in gateway.search("cash", timeout_ms=5_000)
-    wait_until(lambda: client.get_status().healthy)
+        wait_until(has_problem, 25)
+        assert not get_status()["healthy"]
+    wait_until(lambda: get_status()["healthy"])
 
 
-@pytest.mark.xfail(reason="a search does not wait for a slow disk", raises=AssertionError, strict=True)
-@pytest.mark.parametrize("name", [GATEWAY, OWNER_NODE])
-def test_crash_with_a_slow_disk_loses_no_record_of_an_answered_search(cluster, gateway, name):
-    with stall_audit_disk(cluster, name):
-        responses = [gateway.search("cash") for _ in range(REQUEST_COUNT)]
-        cluster.kill(name)
-    request_ids = {response["request_id"] for response in responses if "hits" in response}
-    assert request_ids <= {record.request_id for record in read_log(cluster, name)}
+@pytest.mark.parametrize("role", ["gateway", "node"])
+def test_crash_with_a_slow_disk_loses_no_record_of_an_answered_search(cluster, gateway, role):
+    names = [GATEWAY] if role == "gateway" else cluster.list_names("node", "site-01")
+    with delay_audit_disks(cluster, 200, *names):
+        responses = [gateway.search("cash", timeout_ms=30_000) for _ in range(REQUEST_COUNT)]
+        cluster.kill(*names)
+    assert all("hits" in response for response in responses)
+    assert {response["request_id"] for response in responses} <= list_request_ids(cluster, *names)
 
 
-@pytest.mark.xfail(reason="a write does not wait for a slow disk", raises=AssertionError, strict=True)
 def test_crash_with_a_slow_disk_loses_no_record_of_an_answered_put(cluster, gateway):
-    with stall_audit_disk(cluster, GATEWAY):
+    with delay_audit_disks(cluster, 200, GATEWAY):
         responses = [
             gateway.send("PUT", "/v1/documents/case", "loader", {"text": "cash"}).raise_for_status()
             for _ in range(REQUEST_COUNT)
         ]
         cluster.kill(GATEWAY)
     request_ids = {response.headers["X-Request-Id"] for response in responses}
-    assert request_ids <= {record.request_id for record in read_log(cluster, GATEWAY)}
+    assert request_ids <= {record.request_id for record in read_log(cluster, GATEWAY, kind="request")}
 
 
-@pytest.mark.xfail(reason="the wait for a record ends at the deadline", raises=AssertionError, strict=False)
-def test_record_of_a_search_at_its_deadline_is_durable(tmp_path):
-    async def count_durable_blocks():
-        audit = open_log(tmp_path)
-        audit.record_event("test", None, None)
-        await audit.wait_for_records(read_clock())
-        return sum(map(chain.count_digests, chain.list_files(tmp_path)))
-
-    assert asyncio.run(count_durable_blocks()) == 1
-
-
-def test_wait_ends_at_the_deadline_and_is_skipped_until_the_disk_recovers(tmp_path, monkeypatch):
+def test_record_is_required_also_at_the_deadline(tmp_path, monkeypatch):
     is_released = threading.Event()
     monkeypatch.setattr(os, "fdatasync", lambda descriptor: is_released.wait(60))
-    monkeypatch.setattr(log, "RECORD_TIMEOUT_S", 6.0)
-    monkeypatch.setattr(log, "DEFERRABLE_TIMEOUT_S", 6.0)
 
     async def check_waits():
-        audit = open_log(tmp_path)
-        audit.record_event("test", None, None)
-        await asyncio.wait_for(audit.wait_for_records(read_clock()), 2)
-        await async_waiting.wait_until(lambda: audit.is_slow)
-        await asyncio.wait_for(audit.wait_for_records(), 2)
+        waits = RecordWaits(open_log(tmp_path))
+        for timeout_s in (0, 0.01):
+            waits.audit.record_event("test", None, None)
+            with pytest.raises(UnavailableError, match="too slow"):
+                await waits.require_records(read_clock() + timeout_s)
         is_released.set()
-        await audit.flush()
-        assert audit.is_slow
-        audit.record_event("test", None, None)
-        await audit.flush()
-        assert not audit.is_slow
+        await waits.require_records(read_clock() + 60)
 
     asyncio.run(check_waits())
+    assert len(read_records(tmp_path)) == 2
+
+
+def test_lagging_event_loop_does_not_withhold_a_response_whose_record_is_durable(tmp_path):
+    async def check_wait():
+        waits = RecordWaits(audit := open_log(tmp_path))
+        audit.record_event("test", None, None)
+        wait = asyncio.create_task(waits.require_records(read_clock() + 0.05))
+        for _ in range(2):
+            await asyncio.sleep(0)
+        # This blocks the event loop beyond the deadline.
+        wait_until(lambda: audit.is_durable(1))
+        time.sleep(0.06)
+        await wait
+
+    asyncio.run(check_wait())

@@ -77,9 +77,10 @@ def test_complete_logs_are_accepted():
 @pytest.mark.parametrize(
     ("name", "kind", "start", "may_be_lost"),
     [
-        (GATEWAY, "request", 10, True),
-        (NODE, "foreign_search", 10, True),
-        (GATEWAY, "write_attempt", 12, True),
+        (GATEWAY, "request", 10, False),
+        (NODE, "foreign_search", 10, False),
+        (GATEWAY, "write_attempt", 12, False),
+        (GATEWAY, "request", 12, True),
         (GATEWAY, "request", 11, False),
         (GATEWAY, "policy_change", 13, False),
         (GATEWAY, "access_content_read", 14, False),
@@ -96,6 +97,8 @@ def test_missing_entry_needs_a_crash_of_its_process_that_may_lose_it(name, kind,
     (message,) = history.list_messages()
     assert f"has no kind={kind}" in message
     history.add_kill(name, start + 1)
+    assert history.list_messages() == [message]
+    history.add_fault("fill_disk", name, start - 1, start + 1)
     assert history.list_messages() == ([] if may_be_lost else [message])
 
 
@@ -129,25 +132,12 @@ def test_defective_log_is_reported(change, expected_message):
 
 def test_read_that_is_faster_than_an_fsync_is_reported():
     history = AuditedHistory()
-    history.add_fault("delay_disk_syncs", GATEWAY, 5, 12, delay_ms=200)
+    history.add_fault("delay_disk_syncs", GATEWAY, 10.2, 12, delay_ms=200)
     assert history.list_messages() == ["kind=get was answered before an fsync of delay_ms=200"]
 
 
-@pytest.mark.parametrize(("name", "violation_count"), [(NODE, 0), (GATEWAY, 1)])
-def test_only_a_node_may_lose_entries_on_a_full_disk(name, violation_count):
+@pytest.mark.parametrize("name", [NODE, GATEWAY])
+def test_search_that_is_faster_than_an_fsync_is_reported(name):
     history = AuditedHistory()
-    history.add_fault("fill_disk", name, 5, 11)
-    history.remove_entry(name, "foreign_search" if name == NODE else "request", 10)
-    assert len(history.list_messages()) == violation_count
-
-
-@pytest.mark.parametrize(("loss_count", "violation_count"), [(2, 0), (3, 1)])
-def test_frequent_losses_of_fast_searches_are_reported(loss_count, violation_count):
-    history = AuditedHistory()
-    for index in range(8):
-        history.add_search(start := 100 + 20 * index)
-        history.add_kill(NODE, start + 0.03)
-        history.add_fault("crash_after_response", NODE, start - 1, start + 2)
-        if index < loss_count:
-            history.remove_entry(NODE, "foreign_search", start)
-    assert len(history.list_messages()) == violation_count
+    history.add_fault("delay_disk_syncs", name, 5, 11, delay_ms=200)
+    assert history.list_messages() == ["kind=search was answered before an fsync of delay_ms=200"]

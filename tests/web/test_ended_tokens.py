@@ -95,8 +95,9 @@ def test_revocation_during_the_audit_write_withholds_a_read(authenticator, tmp_p
         return web.Response()
 
     audit = open_log(tmp_path)
-    monkeypatch.setattr(audit, "persist_records", revoke_token)
-    assert fetch_status(authenticator, "GET", handle_read, audit) == 401
+    with monkeypatch.context() as patch:
+        patch.setattr(audit, "flush", revoke_token)
+        assert fetch_status(authenticator, "GET", handle_read, audit) == 401
     asyncio.run(audit.flush())
     assert len(read_records(tmp_path, kind="response_withheld")) == 1
 

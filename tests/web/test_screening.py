@@ -40,9 +40,6 @@ class MemoryAudit(AuditRecorder):
     async def flush(self):
         await self.disk_available.wait()
 
-    async def wait_for_records(self, deadline=None):
-        await self.flush()
-
 
 class FakeEngine:
     def __init__(self):

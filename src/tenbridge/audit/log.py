@@ -24,6 +24,7 @@ from tenbridge.audit.chain import ChainWriter
 from tenbridge.audit.reading import PageStarts, read_chunk
 from tenbridge.audit.retention import enforce_retention
 from tenbridge.audit.timer import SharedTimer
+from tenbridge.audit.waiters import RecordWaiters
 from tenbridge.clock import read_clock
 from tenbridge.config import Principal, SiteProcessConfig
 from tenbridge.errors import ConfigurationError, UnavailableError
@@ -41,14 +42,12 @@ THREAD_IDLE_TIMEOUT_S = 0.05
 RETENTION_INTERVAL_S = 60.0
 # A write that takes longer counts as failed until it ends.
 WRITE_TIMEOUT_S = 30.0
-# Status reports a write that takes longer, although searches and writes continue.
+# Status reports a write that takes longer.
 STALL_DURATION_S = 5.0
 # The longest delay that a stalled disk adds to a restriction of access.
 DEFERRABLE_TIMEOUT_S = 2.0
-# The longest wait of a search or write for a record. A longer one would let one slow disk stop them.
-RECORD_TIMEOUT_S = 0.1
-# The part of a request's timeout that is reserved for sending its response.
-RESPONSE_MARGIN_S = 0.05
+# A longer write counts as this long in the typical duration, which is that of a healthy disk.
+MAX_TYPICAL_WRITE_S = 0.05
 MAX_PENDING_BYTES = 64 * 1024 * 1024
 # Below the timeout with which a gateway reads a node's log.
 QUERY_FLUSH_TIMEOUT_S = 8.0
@@ -58,8 +57,6 @@ LOCK_RETRY_INTERVAL_S = 0.1
 _SMOOTHING = 0.05
 
 _encode_record = msgspec.msgpack.Encoder().encode
-# A mark, a deadline and a callback.
-_Waiter = tuple[int, float, Callable[[], object]]
 
 
 class AuditRecorder(ABC):
@@ -68,7 +65,8 @@ class AuditRecorder(ABC):
     def __init__(self, process_name: str) -> None:
         self.process_name = process_name
         self.write_failure: str | None = None
-        self.is_slow = False
+        # How long a record would wait now: for the write in progress, and then for its own.
+        self.record_delay_s = 0.0
         self._pending = bytearray()
         self._pending_count = 0
         self._refused_count = 0
@@ -90,12 +88,7 @@ class AuditRecorder(ABC):
             return
         self._refused_count += 1
         cause = self.write_failure or f"unwritten records exceed {MAX_PENDING_BYTES} bytes"
-        raise self._create_refusal(cause)
-
-    def check_last_write(self) -> None:
-        """Raise UnavailableError if it failed. An admitted request's own record may be the first to fail."""
-        if self.write_failure is not None:
-            raise self._create_refusal(self.write_failure)
+        raise self.create_refusal(cause)
 
     def record_event(
         self, kind: str, token: Principal | str | None, request_id: str | None, **fields: Any
@@ -118,33 +111,26 @@ class AuditRecorder(ABC):
         self._pending_count += record_count
         self._refused_count += refused_count
 
-    async def persist_records(self, is_deferrable: bool = False, timeout_s: float = math.inf) -> None:
-        """Return once every earlier record is durable, or raise UnavailableError within `timeout_s`.
+    async def persist_records(self, is_deferrable: bool = False) -> None:
+        """Return once every earlier record is durable, or raise UnavailableError.
 
         With `is_deferrable`, nothing is raised, and after `DEFERRABLE_TIMEOUT_S` the records stay in memory.
         """
         cause = self.write_failure
         if cause is None:
-            timeout_s = min(timeout_s, DEFERRABLE_TIMEOUT_S if is_deferrable else WRITE_TIMEOUT_S)
             try:
-                async with asyncio.timeout(timeout_s):
+                async with asyncio.timeout(DEFERRABLE_TIMEOUT_S if is_deferrable else WRITE_TIMEOUT_S):
                     await self.flush()
             except OSError as error:
                 cause = self.write_failure or error.strerror or type(error).__name__
         if cause is not None and not is_deferrable:
-            raise self._create_refusal(cause)
-
-    async def wait_for_records(self, deadline: float = math.inf) -> None:
-        """Wait at most `RECORD_TIMEOUT_S` for earlier records, and return before `deadline`. Never raises."""
-        if not self.is_slow:
-            timeout_s = min(RECORD_TIMEOUT_S, deadline - RESPONSE_MARGIN_S - read_clock())
-            await self.persist_records(is_deferrable=True, timeout_s=timeout_s)
+            raise self.create_refusal(cause)
 
     @abstractmethod
     async def flush(self) -> None:
         """Return once every earlier record is durable, or raise OSError."""
 
-    def _create_refusal(self, cause: str) -> UnavailableError:
+    def create_refusal(self, cause: str) -> UnavailableError:
         return UnavailableError(f"{self.process_name} cannot write its audit log: {cause}")
 
 
@@ -172,11 +158,11 @@ class AuditLog(AuditRecorder):
         # A mark is a count of the records since the start.
         self._last_mark = self._started_mark = self._durable_mark = 0
         self._write_start_time = math.inf
-        self._interval_end_time = self._typical_write_s = 0.0
+        self._interval_end_time = self._typical_write_s = self._last_write_s = 0.0
         self._stall_end_time = -math.inf
         self._flushes: list[tuple[int, asyncio.Future[None]]] = []
-        self._waiters: list[_Waiter] = []
-        self._timer = SharedTimer(self._check_timeouts)
+        self._waiters = RecordWaiters()
+        self._timer = SharedTimer(self._check_write_timeout)
         # Encloses the callbacks that one block releases, so that their messages can share writes.
         self.release_context: contextlib.AbstractContextManager[None] = contextlib.nullcontext()
 
@@ -229,14 +215,12 @@ class AuditLog(AuditRecorder):
     def call_after_flush(self, mark: int, timeout_s: float, callback: Callable[[], object]) -> None:
         """Call `callback` once `mark` is durable, its write has failed or the timeout has passed.
 
-        The call is synchronous if there is nothing to wait for, or the disk is slow. It must not raise.
+        The call is synchronous if there is nothing to wait for. It must not raise.
         """
-        if mark <= self._durable_mark or self.is_slow or self.write_failure is not None:
+        if mark <= self._durable_mark or self.write_failure is not None:
             callback()
         else:
-            deadline = read_clock() + min(timeout_s, RECORD_TIMEOUT_S)
-            self._waiters.append((mark, deadline, callback))
-            self._timer.schedule_call(deadline)
+            self._waiters.add_waiter(mark, read_clock() + timeout_s, callback)
 
     async def read_chunk(self, query: AuditQuery) -> AuditChunk:
         """Return this log's part of a page. Reads run one at a time, to limit their effect on searches."""
@@ -354,8 +338,9 @@ class AuditLog(AuditRecorder):
         return record_count
 
     def _finish_write(self, mark: int, error: OSError | None, duration_s: float) -> None:
-        self.is_slow = duration_s > _get_slow_duration()
-        self._typical_write_s += _SMOOTHING * (min(duration_s, _get_slow_duration()) - self._typical_write_s)
+        # A single slow write predicts nothing.
+        self.record_delay_s, self._last_write_s = 2 * min(duration_s, self._last_write_s), duration_s
+        self._typical_write_s += _SMOOTHING * (min(duration_s, MAX_TYPICAL_WRITE_S) - self._typical_write_s)
         if duration_s > STALL_DURATION_S:
             self._stall_end_time = read_clock()
         if error is not None:
@@ -369,35 +354,15 @@ class AuditLog(AuditRecorder):
             if not (future := self._flushes.pop(0)[1]).done():
                 future.set_result(None) if error is None else future.set_exception(error)
         with self.release_context:
-            self._release_waiters(mark, -math.inf)
+            self._waiters.release_waiters(mark)
 
-    def _release_waiters(self, mark: int, now: float) -> None:
-        waiters, self._waiters = self._waiters, []
-        for waiter in waiters:
-            if waiter[0] <= mark or waiter[1] <= now:
-                waiter[2]()
-            else:
-                self._waiters.append(waiter)
-
-    def _check_timeouts(self, now: float) -> None:
-        duration_s = now - self._write_start_time
-        if duration_s >= _get_slow_duration():
-            self.is_slow = True
-        if duration_s >= WRITE_TIMEOUT_S:
+    def _check_write_timeout(self, now: float) -> None:
+        if now - self._write_start_time >= WRITE_TIMEOUT_S:
             self._report_failure(f"a write has taken over {WRITE_TIMEOUT_S:g} s")
-        self._release_waiters(0, now)
-        if self._waiters:
-            self._timer.schedule_call(min([deadline for _, deadline, _ in self._waiters]))
         if self._is_thread_running:
             self._schedule_write_check(now)
 
     def _schedule_write_check(self, now: float) -> None:
-        """Check again when the write in progress, or one that starts now, could be slow or have timed out."""
-        limits_s, start_time = (_get_slow_duration(), WRITE_TIMEOUT_S), min(self._write_start_time, now)
-        due_times = [start_time + limit_s for limit_s in limits_s if start_time + limit_s > now]
-        self._timer.schedule_call(min([*due_times, now + min(limits_s)]))
-
-
-def _get_slow_duration() -> float:
-    """A record waits for the write in progress and then for its own."""
-    return RECORD_TIMEOUT_S / 2
+        """Check again when the write in progress, or one that starts now, could have timed out."""
+        due_time = min(self._write_start_time, now) + WRITE_TIMEOUT_S
+        self._timer.schedule_call(due_time if due_time > now else now + WRITE_TIMEOUT_S)

@@ -61,12 +61,10 @@ def set_authorization_deadline(request: web.Request, deadline: float) -> None:
     state.deadline, state.decode_timeout = deadline, None
 
 
-def get_earliest_deadline(request: web.Request) -> float:
-    """A timeout that has not been decoded counts as 0."""
-    if _AUTHORIZATION_KEY not in request:
-        return math.inf
-    state = request[_AUTHORIZATION_KEY]
-    return state.deadline if state.decode_timeout is None else state.arrival_time
+def get_deadline(request: web.Request) -> float | None:
+    """Return None unless the request has a timeout, which has been decoded."""
+    state = request.get(_AUTHORIZATION_KEY)
+    return None if state is None or state.deadline == math.inf else state.deadline
 
 
 async def _check_token(request: web.Request, body: bytes | None) -> Principal:

@@ -4,39 +4,70 @@ The searches of a batch end together. If the first started a write, the others w
 """
 
 import asyncio
-import math
 from collections.abc import Callable
 
-from tenbridge.audit.log import RECORD_TIMEOUT_S, RESPONSE_MARGIN_S, AuditRecorder
+from tenbridge.audit.log import AuditRecorder
+from tenbridge.audit.waiters import RecordWaiters
 from tenbridge.clock import read_clock
+from tenbridge.errors import UnavailableError
+
+# How long a retryable refusal waits for its record. It is then sent regardless.
+REFUSAL_TIMEOUT_S = 0.1
+# The turns of the event loop from the end of a write to that of its flush.
+RESULT_TURN_COUNT = 2
 
 
 class RecordWaits:
+    """A mark is the number of a turn's flush."""
+
     def __init__(self, audit: AuditRecorder) -> None:
         self.audit = audit
-        self._callbacks: list[Callable[[], object]] = []
+        self._waiters = RecordWaiters()
+        self._started_mark = self._durable_mark = 0
+        self._is_flush_scheduled = False
         self._tasks: set[asyncio.Task[None]] = set()
 
-    async def wait_for_records(self, deadline: float = math.inf) -> None:
-        """As the method of `AuditRecorder`. A request that is close to its deadline waits by itself."""
-        if self.audit.is_slow or deadline - read_clock() < 2 * RECORD_TIMEOUT_S + RESPONSE_MARGIN_S:
-            await self.audit.wait_for_records(deadline)
-        else:
+    async def wait_for_records(self, deadline: float) -> bool:
+        """Return whether all earlier records are durable, at `deadline` at the latest."""
+        if self.audit.write_failure is not None:
+            return False
+        mark = self._schedule_flush()
+        if deadline > read_clock():
             future = asyncio.get_running_loop().create_future()
-            self.call_after_records(lambda: None if future.done() else future.set_result(None))
+            self._waiters.add_waiter(
+                mark, deadline, lambda: None if future.done() else future.set_result(None)
+            )
             await future
+            # A lagging event loop runs an expired timer before it reads the result of a finished write.
+            for _ in range(RESULT_TURN_COUNT):
+                if mark > self._durable_mark:
+                    await asyncio.sleep(0)
+        return mark <= self._durable_mark
+
+    async def require_records(self, deadline: float) -> None:
+        """Raise UnavailableError unless all earlier records are durable by `deadline`."""
+        if not await self.wait_for_records(deadline):
+            raise self.audit.create_refusal(self.audit.write_failure or "the disk is too slow")
 
     def call_after_records(self, callback: Callable[[], object]) -> None:
-        if not self._callbacks:
-            task = asyncio.create_task(self._run_callbacks(), name="wait for audit records")
+        """Call `callback` once all earlier records are durable, or after `REFUSAL_TIMEOUT_S`."""
+        self._waiters.add_waiter(self._schedule_flush(), read_clock() + REFUSAL_TIMEOUT_S, callback)
+
+    def _schedule_flush(self) -> int:
+        if not self._is_flush_scheduled:
+            self._is_flush_scheduled = True
+            task = asyncio.create_task(self._flush_records(), name="wait for audit records")
             self._tasks.add(task)
             task.add_done_callback(self._tasks.discard)
-        self._callbacks.append(callback)
+        return self._started_mark + 1
 
-    async def _run_callbacks(self) -> None:
-        callbacks, self._callbacks = self._callbacks, []
+    async def _flush_records(self) -> None:
+        mark = self._started_mark = self._started_mark + 1
+        self._is_flush_scheduled = False
         try:
-            await self.audit.wait_for_records()
+            await self.audit.flush()
+            self._durable_mark = max(self._durable_mark, mark)
+        except (OSError, UnavailableError):
+            pass
         finally:
-            for callback in callbacks:
-                callback()
+            self._waiters.release_waiters(mark)

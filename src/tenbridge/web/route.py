@@ -23,9 +23,9 @@ class Route:
 
     Empty `roles` make the route public. The types only document the route: `handler` decodes and encodes.
     A route with `is_audit_deferrable` stays available while the audit log cannot be written.
+    Any other is answered only after its record is durable, or with a retryable error.
     The response of a GET, or of a route with `is_read_only`, is withheld if the token has ended meanwhile.
     `decode_timeout` returns the timeout in seconds that a body states, or raises InvalidRequestError.
-    A read without `decode_timeout` or `is_audit_deferrable` is answered only after its record is durable.
     `count_refusal` receives the errors that precede `handler`: those of the audit log and of authorization.
     `screen_request` takes a token, a request id and a body. If `handler` would refuse the request because of
     overload, it returns that error and the fields of the audit record. One route may have it.

@@ -1,7 +1,8 @@
 """Builds an application from routes: authorization, `/livez`, `/metrics` and `/openapi.json`."""
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from dataclasses import replace
 from functools import cache, partial
 from typing import Any
@@ -10,14 +11,15 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, generate_latest
 
-from tenbridge.audit.log import AuditRecorder
+from tenbridge.audit.log import DEFERRABLE_TIMEOUT_S, WRITE_TIMEOUT_S, AuditRecorder
+from tenbridge.clock import read_clock
 from tenbridge.config import Principal
 from tenbridge.errors import InvalidRequestError, OverloadedError, PermissionDeniedError, TenbridgeError
 from tenbridge.security.tokens import Authenticator, MissingRoleError, parse_authorization
 from tenbridge.web.authorization import (
     PrefetchBody,
     confirm_authorization,
-    get_earliest_deadline,
+    get_deadline,
     start_authorization,
 )
 from tenbridge.web.bodies import defer_continue, read_body
@@ -25,7 +27,7 @@ from tenbridge.web.json import create_json_response
 from tenbridge.web.openapi import create_openapi_document
 from tenbridge.web.prefetch import PrefetchBudget
 from tenbridge.web.problems import problem_middleware
-from tenbridge.web.record_waits import RecordWaits
+from tenbridge.web.record_waits import REFUSAL_TIMEOUT_S, RecordWaits
 from tenbridge.web.request_ids import add_request_id_header, get_request_id
 from tenbridge.web.route import Route
 from tenbridge.web.screening import SCREEN_KEY, RequestScreen
@@ -40,7 +42,15 @@ __all__ = [
     "read_body",
 ]
 
-_AUDIT_KEY: web.RequestKey[AuditRecorder] = web.RequestKey("audit")
+# How long a write, or an error without a timeout, waits for a record. A client then tries another gateway.
+RECORD_TIMEOUT_S = 3.0
+# The part of a search's timeout that is reserved for sending its response.
+RESPONSE_MARGIN_S = 0.01
+# A response that is ready only at its deadline is not withheld for the sake of one ordinary write.
+MIN_RECORD_TIMEOUT_S = 0.03
+
+_WAITS_KEY = web.RequestKey("record_waits", RecordWaits)
+_HAS_ATTEMPT_RECORD_KEY = web.RequestKey("has_attempt_record", bool)
 _TOKEN_KEY = web.RequestKey("token", Principal)
 _AUDIT_FIELDS_KEY: web.RequestKey[dict[str, Any]] = web.RequestKey("audit_fields", dict)
 
@@ -52,13 +62,13 @@ def annotate_request(request: web.Request, **fields: Any) -> None:
 
 async def record_write_attempt(request: web.Request) -> None:
     """Record the request's fields so far. A write can commit although its gateway crashes meanwhile."""
-    if (audit := request.get(_AUDIT_KEY)) is None:
+    if (waits := request.get(_WAITS_KEY)) is None:
         return
     fields = request[_AUDIT_FIELDS_KEY] | _describe_path(request) | {"address": request.remote}
     del fields["status"]
-    audit.record_event("write_attempt", get_token(request), get_request_id(request), **fields)
-    await audit.wait_for_records()
-    audit.check_last_write()
+    waits.audit.record_event("write_attempt", get_token(request), get_request_id(request), **fields)
+    await waits.require_records(read_clock() + RECORD_TIMEOUT_S)
+    request[_HAS_ATTEMPT_RECORD_KEY] = True
     await confirm_authorization(request)
 
 
@@ -129,7 +139,6 @@ def _require_role(
         fields = request[_AUDIT_FIELDS_KEY] = {"route": route_name, "status": None}
         try:
             if audit is not None:
-                request[_AUDIT_KEY] = audit
                 audit.admit_request(route.is_audit_deferrable)
             is_admitted = True
             secret = parse_authorization(request.headers.get("Authorization"))
@@ -185,29 +194,53 @@ def _describe_path(request: web.Request) -> dict[str, str]:
 
 
 def _add_record_wait(handler: Handler, route: Route, waits: RecordWaits) -> Handler:
-    """A read without a timeout never succeeds without a durable record. Other responses wait briefly."""
-    audit, is_read = waits.audit, _is_read_only(route) and not route.is_audit_deferrable
+    """Only a retryable error, or a response of a deferrable route, is sent without a durable record."""
+
+    async def wait_for_record(request: web.Request, start_time: float, timeout_s: float) -> None:
+        now = read_clock()
+        if route.is_audit_deferrable:
+            await waits.wait_for_records(max(start_time + DEFERRABLE_TIMEOUT_S, now + REFUSAL_TIMEOUT_S))
+        elif _HAS_ATTEMPT_RECORD_KEY in request:
+            # An error would not undo the write.
+            await waits.wait_for_records(now + RECORD_TIMEOUT_S)
+        elif (deadline := get_deadline(request)) is None:
+            await waits.require_records(now + timeout_s)
+        else:
+            remaining_s = max(deadline - RESPONSE_MARGIN_S - now, MIN_RECORD_TIMEOUT_S)
+            await waits.require_records(now + min(remaining_s, timeout_s))
+
+    async def wait_after_refusal(request: web.Request) -> None:
+        deadline = read_clock() + REFUSAL_TIMEOUT_S
+        if route.decode_timeout is not None:
+            # A timeout that has not been decoded counts as 0.
+            deadline = min(deadline, (get_deadline(request) or 0.0) - REFUSAL_TIMEOUT_S / 2)
+        await waits.wait_for_records(deadline)
 
     async def handle_request(request: web.Request) -> web.StreamResponse:
+        request[_WAITS_KEY], start_time = waits, read_clock()
         try:
             response = await handler(request)
-        except TenbridgeError:
-            await waits.wait_for_records(get_earliest_deadline(request))
-            raise
-        if not is_read:
-            await waits.wait_for_records()
-            return response
-        try:
-            if route.decode_timeout is not None:
-                await waits.wait_for_records(get_earliest_deadline(request))
-                audit.check_last_write()
+        except TenbridgeError as error:
+            if error.retryable:
+                await wait_after_refusal(request)
             else:
-                await audit.persist_records()
-            await confirm_authorization(request)
-        except TenbridgeError:
-            # The first record cannot be withdrawn, since its write may still succeed.
-            audit.record_event("response_withheld", get_token(request), get_request_id(request))
+                with _record_withholding(request, waits.audit):
+                    await wait_for_record(request, start_time, RECORD_TIMEOUT_S)
             raise
+        with _record_withholding(request, waits.audit):
+            await wait_for_record(request, start_time, WRITE_TIMEOUT_S)
+            if _is_read_only(route) and not route.is_audit_deferrable:
+                await confirm_authorization(request)
         return response
 
     return handle_request
+
+
+@contextmanager
+def _record_withholding(request: web.Request, audit: AuditRecorder) -> Iterator[None]:
+    """The first record cannot be withdrawn, since its write may still succeed."""
+    try:
+        yield
+    except TenbridgeError:
+        audit.record_event("response_withheld", request.get(_TOKEN_KEY), get_request_id(request))
+        raise

@@ -6,13 +6,10 @@ from typing import NamedTuple
 from tests.faults.conditions import list_searched_sites
 from tests.faults.registers import WRITE_KINDS
 
-# A crash may lose the records of searches and writes of the last second, and of two block writes.
+# A crash may lose the unwritten records of the last second, and of two block writes.
 LOSS_WINDOW_S = 5
-# A search or write waits this long for its record, so a faster one has skipped the wait or has its record.
-RECORD_WAIT_S = 0.1
-# The wait is skipped after a block write of 50 ms, which a client cannot see, so single losses are accepted.
-MAX_LOSSY_CRASH_FRACTION = 0.25
-MIN_CRASH_COUNT = 8
+# The outcome of a write, or a restriction of access, waits at least this long for a disk that has not failed.
+RECORD_WAIT_S = 1.9
 # A fault's record starts slightly before its delay of fsync calls, and ends slightly after it.
 DELAY_MARGIN_S = 0.5
 SEARCH_KINDS = ("search", "page", "sharing_search", "sharing_page")
@@ -52,7 +49,13 @@ def check_audit_trail(analysis):
             yield f"the audit log of process={name} holds a text or query: {lines[0]}", []
         for entry in log.response["entries"]:
             entries[entry["request_id"], entry["kind"]].append((name, entry))
-    faults, loss_windows, losses = history.select("fault"), _list_loss_windows(history), []
+    faults = history.select("fault")
+    figures["crashes_after_a_response"] = sum(
+        each.request["type"] == "crash_after_response" for each in faults
+    )
+    figures["records_lost_in_crashes"] = 0
+    loss_windows = _list_loss_windows(history)
+    full_disks = [fault for fault in faults if fault.request["type"] == "fill_disk"]
     delays = [fault for fault in faults if fault.request["type"] == "delay_disk_syncs"]
     for record in history.records:
         for obligation in _list_obligations(analysis.parameters, record):
@@ -67,16 +70,14 @@ def check_audit_trail(analysis):
             if found and obligation.ids <= {each for _, entry in found for each in _list_ids(entry)}:
                 if obligation.is_durable:
                     yield from _check_sync(record, found, delays, figures)
-            elif obligation.is_durable or not any(
+            elif _has_waited_for_entry(record, obligation, full_disks) or not any(
                 start < record.end and record.start < end and name.startswith(obligation.prefix)
                 for name, start, end in loss_windows
             ):
                 ids = sorted(obligation.ids)[:5]
                 yield f"process={obligation.prefix} has no kind={obligation.kind} with ids={ids}", [record]
             else:
-                losses.append((record, obligation))
-    figures["records_lost_in_crashes"] = len(losses)
-    yield from _check_crashes(faults, losses, figures)
+                figures["records_lost_in_crashes"] += 1
     yield from _check_watch_events(history, logs, figures)
     analysis.figures["audit_trail"] = dict(figures)
     if not figures["disclosed_ids"]:
@@ -91,17 +92,17 @@ def _list_obligations(parameters, record):
         ids = defaultdict(set)
         for hit in (*response["hits"], *response.get("identifier_hits", ())):
             ids[hit["site"]].add(hit["id"])
-        yield Obligation(gateway, "request", ids=frozenset(ids[record.site]))
+        yield Obligation(gateway, "request", True, frozenset(ids[record.site]))
         missing_sites = {entry["site"] for entry in response["missing_sites"]}
         for site in set(list_searched_sites(parameters, record.request)) - missing_sites - {record.site}:
-            yield Obligation(f"{site}-node", "foreign_search", ids=frozenset(ids[site]))
+            yield Obligation(f"{site}-node", "foreign_search", True, frozenset(ids[site]))
     elif record.kind in ("access_read", "sharing_read") and response["content"]:
         yield Obligation(gateway, "access_content_read", is_durable=True)
         yield Obligation(f"{response['site']}-node", "access_content_served", is_durable=True)
     else:
         yield Obligation(gateway, "request", is_durable=record.kind in READ_KINDS)
         if record.kind in ALL_WRITE_KINDS:
-            yield Obligation(gateway, "write_attempt")
+            yield Obligation(gateway, "write_attempt", is_durable=True)
         if record.kind in CHANGE_ENTRY_KINDS:
             # A gateway whose log fails still blocks members and revokes tokens.
             is_urgent = record.kind == "token_revocation" or "block_sites" in record.request
@@ -156,32 +157,19 @@ def _list_loss_windows(history):
             )
             if fault_type == "kill_gateway_child":
                 windows.append((name, fault.start, fault.start + LOSS_WINDOW_S))
-            # A node exits on a full disk. Any other process keeps its records until it can write them.
-            elif (fault_type == "fill_disk" and "-node-" in name) or (
-                is_killed and fault_type in ("fill_disk", "delay_disk_syncs")
-            ):
+            elif is_killed and fault_type in ("fill_disk", "delay_disk_syncs"):
                 windows.append((name, fault.start, fault.end))
     return [(name, start - LOSS_WINDOW_S, end) for name, start, end in windows]
 
 
-def _check_crashes(faults, losses, figures):
-    crashes = [fault for fault in faults if fault.request["type"] == "crash_after_response"]
-    lossy_crashes = [
-        crash
-        for crash in crashes
-        if any(
-            crash.start < record.start < crash.end
-            and record.end - record.start < RECORD_WAIT_S
-            and crash.response["names"][0].startswith(obligation.prefix)
-            for record, obligation in losses
-        )
-    ]
-    figures.update(crashes_after_a_response=len(crashes), crashes_that_lost_a_record=len(lossy_crashes))
-    if len(lossy_crashes) > MAX_LOSSY_CRASH_FRACTION * max(len(crashes), MIN_CRASH_COUNT):
-        yield (
-            f"{len(lossy_crashes)} of {len(crashes)} crashes lost the record of a fast response",
-            lossy_crashes,
-        )
+def _has_waited_for_entry(record, obligation, full_disks):
+    has_failed_disk = any(
+        obligation.prefix in fault.response["names"]
+        and fault.start < record.end
+        and record.start < fault.end + LOSS_WINDOW_S
+        for fault in full_disks
+    )
+    return obligation.is_durable or (record.end - record.start < RECORD_WAIT_S and not has_failed_disk)
 
 
 def _check_watch_events(history, logs, figures):

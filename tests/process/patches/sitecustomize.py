@@ -123,13 +123,6 @@ def simulate_disk_faults():
     os.fsync, os.fdatasync = partial(sync_file, os.fsync), partial(sync_file, os.fdatasync)
 
 
-def extend_audit_record_timeout():
-    """No fsync of a busy machine counts as slow."""
-    from tenbridge.audit import log
-
-    log.RECORD_TIMEOUT_S = log.DEFERRABLE_TIMEOUT_S = log.WRITE_TIMEOUT_S
-
-
 def skip_requested_flushes():
     """A killed node leaves the database of one that crashed before a requested flush ended."""
     from tenbridge.replication.storage import ReplicaStorage

@@ -34,7 +34,9 @@ CONNECT_POLL_INTERVAL_S = 0.02
 # By field of `ProcessFigures`.
 _PROCESS_FAILURES = {
     "audit_failing": "cannot write its audit log and refuses requests; its log has the cause",
-    "audit_stalled": f"needs over {STALL_DURATION_S:g} s for a write to its audit disk, which delays reads",
+    "audit_stalled": (
+        f"needs over {STALL_DURATION_S:g} s for a write to its audit disk, which delays or fails requests"
+    ),
 }
 # These leave `healthy` true, because no request fails.
 _PROCESS_PROBLEMS = {

@@ -5,7 +5,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 
-from tenbridge.audit.log import AuditLog
+from tenbridge.audit.log import STALL_DURATION_S, AuditLog
 from tenbridge.clock import read_clock
 from tenbridge.errors import UnavailableError
 from tenbridge.index.hits import encode_hit_ids
@@ -13,8 +13,9 @@ from tenbridge.protocol.audit import ServedBatch, split_origins
 from tenbridge.protocol.search import BatchHits, ShardReply, SiteRequest
 from tenbridge.transport.network import IncomingCall
 
-# The part of a call's remaining time for which its reply may wait for the audit record.
-RECORD_WAIT_FRACTION = 0.1
+# The part of a call's remaining time for which its reply may wait for the audit record. In the rest, the
+# gateway can ask another node.
+RECORD_WAIT_FRACTION = 0.5
 _NO_HITS = BatchHits()
 
 
@@ -38,7 +39,7 @@ class AuditedSearch:
         self._send_reply: Callable[[ShardReply], None] | None = send_reply
 
     def send_reply(self, result: ShardReply) -> None:
-        """Reply once the record is durable, unless the disk is too slow."""
+        """Reply once the record is durable. If the disk is too slow, the reply is a failure."""
         if (send_reply := self._send_reply) is None:
             return
         audit, call, self._send_reply = self._audit, self._call, None
@@ -47,10 +48,17 @@ class AuditedSearch:
             record_foreign_batch(audit, call, self._request, self._admitted_count, hits)
         except UnavailableError:
             result = ShardReply(failure="incomplete")
-        timeout_s = RECORD_WAIT_FRACTION * (call.deadline - read_clock())
+        timeout_s = min(RECORD_WAIT_FRACTION * (call.deadline - read_clock()), STALL_DURATION_S)
         tie = self._request.tie
         mark = audit.request_flush(self._request.is_urgent or (tie is not None and tie.is_backup))
-        audit.call_after_flush(mark, timeout_s, partial(call.run_handler, send_reply, result))
+        audit.call_after_flush(
+            mark, timeout_s, partial(call.run_handler, self._release_reply, send_reply, result, mark)
+        )
+
+    def _release_reply(self, send_reply: Callable[[ShardReply], None], result: ShardReply, mark: int) -> None:
+        if result.failure in (None, "refused") and not self._audit.is_durable(mark):
+            result = ShardReply(queue_delay_s=result.queue_delay_s, failure="incomplete")
+        send_reply(result)
 
     def cancel(self, stop_search: Callable[[], object] = lambda: None) -> None:
         stop_search()
