@@ -10,6 +10,7 @@ One file per bug, with its cause, fix and test.
 - [Ambiguous identifiers gave an unqualified "no match"](ambiguous-identifier-spellings.md)
 - [An amount matched the first group of a larger one](amount-matches-first-group.md)
 - [Terms missed equal amounts, and matched other ones](amount-spellings-differ.md)
+- [Searches and writes were answered before their audit record was durable](answered-request-lacks-audit-record.md)
 - [An approval released text without an audit record](approval-without-audit-record.md)
 - [The asynchronous client failed queued calls, and any call in a second event loop](async-client-queue.md)
 - [`AsyncClient` raised `ssl.SSLError`](async-client-tls-error.md)

@@ -36,10 +36,7 @@ on 32 cores and a median fsync of 1.1 ms:
 A stalled audit disk stops a process's searches at once, not after 30 s. A busy log has hundreds of blocks a second instead of
 one, each of 121 bytes more than its records, so it is larger and slower to scan. That, and 40 sites, were not measured.
 
-**Still open.** With the bounded waits, a crash loses the unwritten records of searches and writes that were answered while the disk
-was slow, or at their deadline. Answering in time with a durable record then needs a second disk, that is, a replicated log.
-
-**Expected failure.** `test_crash_with_a_slow_disk_loses_no_record_of_an_answered_search` in `tests/audit/test_slow_disk.py`.
+With the bounded waits that followed, a crash lost records again, until [the third fix](answered-request-lacks-audit-record.md).
 
 **Test.** `tests/audit/test_durable_records.py`, and `test_crash_loses_no_record_of_a_document_read` in
 `tests/audit/test_site_queries.py`.

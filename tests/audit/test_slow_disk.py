@@ -153,3 +153,17 @@ def test_lagging_event_loop_does_not_withhold_a_response_whose_record_is_durable
         await wait
 
     asyncio.run(check_wait())
+
+
+def test_partial_answer_leaves_time_for_its_record_on_a_slow_disk(start_cluster):
+    with apply_patches("simulate_disk_faults"):
+        settings = {"encoder_buckets": 4096, "min_coverage": 0.6}
+        cluster = start_cluster(settings=settings, sites=3, shards=1, replicas=1, nodes_per_site=1)
+    gateway = Gateway(cluster)
+    wait_until(lambda: "hits" in gateway.search("cash"))
+    with delay_audit_disks(cluster, 700, GATEWAY):
+        for _ in range(2):
+            gateway.search("cash", timeout_ms=30_000)
+        cluster.pause("site-02-node-0")
+        response = gateway.search("cash", timeout_ms=3_000)
+    assert [each["site"] for each in response["missing_sites"]] == ["site-02"]

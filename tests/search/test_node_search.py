@@ -105,6 +105,9 @@ class Node:
     def request_flush(self, is_urgent):
         return len(self.audit_records)
 
+    def is_durable(self, mark):
+        return self.is_writable
+
     def estimate_flush_time(self, is_urgent):
         return 0.0
 

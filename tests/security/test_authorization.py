@@ -107,8 +107,10 @@ NODE_METHODS = {
         add_access_request read_access_request list_access_requests list_requesters
         ping_node forward_call serve_forwarded_call find_continuation erase_references read_verified_positions
         scan_watched_shard read_site_scope delete_inherited_chunks
+        list_audit_copies stream_audit_block extend_audit_copy release_audit_copy
     """,
     "own_gateway": """
+        list_audit_copies stream_audit_block extend_audit_copy release_audit_copy read_recovered_audit
         add_watch delete_watch list_watches list_watch_events sync_poller await_watch update_lane
         acknowledge_events scan_watched_site add_feedback
         put_documents delete_documents delete_cases add_pairs get_document search_site ping_search

@@ -29,6 +29,8 @@ ARCHIVED_SUFFIX = ".archived"
 # Beside a file: the digest of each block, added once the block is durable. It is not fsynced, so it may
 # lack entries, but it never lists an interrupted write or a part of a payload.
 DIGESTS_SUFFIX = ".digests"
+# Within a log's directory. Each of its subdirectories is a final log, recovered from another process's.
+RECOVERED_DIRECTORY = "recovered"
 # Only a final file can be archived, so a log with few records also starts new files.
 MAX_FILE_AGE_S = 86_400.0
 # The start of a payload: the MessagePack headers of the list and its first record, then that record's time.
@@ -58,6 +60,44 @@ class Block:
     previous_digest: bytes
     payload: bytes
     digest: bytes
+
+    @property
+    def end_offset(self) -> int:
+        return self.offset + _HEADER.size + len(self.payload) + _DIGEST_BYTES
+
+
+@dataclass(frozen=True, slots=True)
+class WrittenBlock:
+    """`content` is durable at `offset` of `path`."""
+
+    path: Path
+    file_id: str
+    offset: int
+    content: bytes
+
+    @property
+    def end_offset(self) -> int:
+        return self.offset + len(self.content)
+
+
+def list_recovered_logs(directory: Path) -> list[Path]:
+    return sorted((directory / RECOVERED_DIRECTORY).glob("*/"))
+
+
+def _format_file_id(path: Path, first_digest: bytes) -> str:
+    return f"{path.stem}-{first_digest[:8].hex()}"
+
+
+def read_file_id(path: Path) -> str | None:
+    """Return None for a file that is missing, or has no complete block."""
+    with contextlib.suppress(FileNotFoundError), path.open("rb") as file:
+        payload_bytes = _HEADER.unpack(file.read(_HEADER.size).ljust(_HEADER.size, b"\0"))[2]
+        if (
+            len(digest := os.pread(file.fileno(), _DIGEST_BYTES, _HEADER.size + payload_bytes))
+            == _DIGEST_BYTES
+        ):
+            return _format_file_id(path, digest)
+    return None
 
 
 def list_files(directory: Path) -> list[Path]:
@@ -256,6 +296,7 @@ class ChainWriter:
         self._next_sequence = 0
         self._digest = GENESIS_DIGEST
         self._file: _OpenFile | None = None
+        self._file_id = ""
         self._file_bytes = 0
         self._file_time = 0.0
         self._is_recovered = False
@@ -266,15 +307,19 @@ class ChainWriter:
         """None until the first call of `append_block` has read the existing files."""
         return self._next_sequence if self._is_recovered else None
 
-    def append_block(self, payload: bytes, write_time: float) -> None:
+    def append_block(self, payload: bytes, write_time: float) -> WrittenBlock:
         """Return once the block is durable. After an OSError, the next call overwrites what was written."""
         file = self._select_file(write_time)
         content = _HEADER.pack(self._next_sequence, write_time, len(payload), self._digest) + payload
         digest = hashlib.sha256(content).digest()
-        file.write_block(content + digest, self._file_bytes, self._next_sequence)
-        self._file_bytes += len(content) + _DIGEST_BYTES
+        if not self._file_bytes:
+            self._file_id = _format_file_id(file.path, digest)
+        block = WrittenBlock(file.path, self._file_id, self._file_bytes, content + digest)
+        file.write_block(block.content, block.offset, self._next_sequence)
+        self._file_bytes = block.end_offset
         self._next_sequence += 1
         self._digest = digest
+        return block
 
     def _select_file(self, write_time: float) -> _OpenFile:
         """The open file is checked before each block, because it may have been removed, cut or replaced."""

@@ -20,7 +20,7 @@ from typing import Any
 
 import msgspec
 
-from tenbridge.audit.chain import ChainWriter
+from tenbridge.audit.chain import ChainWriter, WrittenBlock
 from tenbridge.audit.reading import PageStarts, read_chunk
 from tenbridge.audit.retention import enforce_retention
 from tenbridge.audit.timer import SharedTimer
@@ -165,6 +165,9 @@ class AuditLog(AuditRecorder):
         self._timer = SharedTimer(self._check_write_timeout)
         # Encloses the callbacks that one block releases, so that their messages can share writes.
         self.release_context: contextlib.AbstractContextManager[None] = contextlib.nullcontext()
+        # Gets each durable block before those callbacks.
+        self.on_block: Callable[[WrittenBlock], object] = lambda block: None
+        self.last_block: WrittenBlock | None = None
 
     @property
     def is_stalled(self) -> bool:
@@ -319,10 +322,10 @@ class AuditLog(AuditRecorder):
             record_count, byte_count = self._pending_count, len(self._pending)
             # A MessagePack array32 header, followed by the encoded records.
             payload = b"\xdd" + record_count.to_bytes(4) + self._pending
-        error = None
+        block = error = None
         try:
             if record_count:
-                self._writer.append_block(payload, time.time())
+                block = self._writer.append_block(payload, time.time())
         except Exception as failure:
             error = failure if isinstance(failure, OSError) else OSError(errno.EIO, repr(failure))
         self._write_start_time, duration_s = math.inf, read_clock() - start_time
@@ -334,10 +337,12 @@ class AuditLog(AuditRecorder):
             self._started_mark = self._durable_mark
         # The event loop raises RuntimeError once it is closed.
         with contextlib.suppress(RuntimeError):
-            self._loop.call_soon_threadsafe(self._finish_write, mark, error, duration_s)
+            self._loop.call_soon_threadsafe(self._finish_write, mark, block, error, duration_s)
         return record_count
 
-    def _finish_write(self, mark: int, error: OSError | None, duration_s: float) -> None:
+    def _finish_write(
+        self, mark: int, block: WrittenBlock | None, error: OSError | None, duration_s: float
+    ) -> None:
         # A single slow write predicts nothing.
         self.record_delay_s, self._last_write_s = 2 * min(duration_s, self._last_write_s), duration_s
         self._typical_write_s += _SMOOTHING * (min(duration_s, MAX_TYPICAL_WRITE_S) - self._typical_write_s)
@@ -350,10 +355,13 @@ class AuditLog(AuditRecorder):
             if self._refused_count:
                 self.record_event("requests_refused", None, None, request_count=self._refused_count)
                 self._refused_count = 0
-        while self._flushes and self._flushes[0][0] <= mark:
-            if not (future := self._flushes.pop(0)[1]).done():
-                future.set_result(None) if error is None else future.set_exception(error)
         with self.release_context:
+            if block is not None:
+                self.last_block = block
+                self.on_block(block)
+            while self._flushes and self._flushes[0][0] <= mark:
+                if not (future := self._flushes.pop(0)[1]).done():
+                    future.set_result(None) if error is None else future.set_exception(error)
             self._waiters.release_waiters(mark)
 
     def _check_write_timeout(self, now: float) -> None:

@@ -1,16 +1,19 @@
 """Archives the final files of an audit log, and deletes only archived ones. Every function blocks."""
 
 import logging
+import shutil
 import time
 from pathlib import Path
 
 from tenbridge.audit.chain import (
     ARCHIVED_SUFFIX,
     DIGESTS_SUFFIX,
+    RECOVERED_DIRECTORY,
     TRUNCATED_SUFFIX,
     count_digests,
     list_files,
     list_missing_files,
+    list_recovered_logs,
     read_first_write_time,
 )
 from tenbridge.config import AuditConfig
@@ -25,7 +28,11 @@ _CONTENT_SUFFIXES = (".audit", DIGESTS_SUFFIX, TRUNCATED_SUFFIX)
 def archive_files(directory: Path, destination: Path) -> int:
     """Copy the final files that are not marked as archived, then mark them. Return their count."""
     newest_path = max(list_files(directory), default=directory)
-    paths = [path for path, _ in _list_final_files(directory) if not _is_archived(path)]
+    is_recovered = directory.parent.name == RECOVERED_DIRECTORY
+    final_paths = (
+        list_files(directory) if is_recovered else [path for path, _ in _list_final_files(directory)]
+    )
+    paths = [path for path in final_paths if not _is_archived(path)]
     for path in list_missing_files(directory):
         if path < newest_path:
             # Its digests show the loss. Without a marker, the file is still archived if it is recovered.
@@ -38,6 +45,14 @@ def archive_files(directory: Path, destination: Path) -> int:
 
 def enforce_retention(directory: Path, config: AuditConfig) -> bool:
     """Delete expired files, oldest first. Return whether one remains because it is not archived."""
+    is_overdue = False
+    for log_directory in list_recovered_logs(directory):
+        for path in list_files(log_directory):
+            is_expired = time.time() - path.stat().st_mtime > config.retention_s
+            if is_expired and _is_archived(path):
+                shutil.rmtree(log_directory)
+            else:
+                is_overdue |= is_expired
     total_bytes = sum(map(_measure_content, list_files(directory)))
     for path, next_path in _list_final_files(directory):
         is_too_large = config.max_total_bytes is not None and total_bytes > config.max_total_bytes
@@ -49,7 +64,7 @@ def enforce_retention(directory: Path, config: AuditConfig) -> bool:
         total_bytes -= _measure_content(path)
         for suffix in (*_CONTENT_SUFFIXES, ARCHIVED_SUFFIX):
             path.with_suffix(suffix).unlink(missing_ok=True)
-    return False
+    return is_overdue
 
 
 def _list_final_files(directory: Path) -> list[tuple[Path, Path]]:

@@ -28,11 +28,14 @@ def verify_logs(
     as_json: JsonFlag = False,
 ) -> None:
     """Check the hash chains of the logs under PATH. Store each head elsewhere, for later use with --head."""
+    from tenbridge.audit.chain import RECOVERED_DIRECTORY
     from tenbridge.audit.reading import verify_chain
 
     directories = _find_logs(path)
     if head is not None and len(directories) > 1:
-        raise InvalidRequestError(f"--head applies to one log, but path={path} holds {len(directories)}")
+        directories = [each for each in directories if each.parent.name != RECOVERED_DIRECTORY] or directories
+        if len(directories) > 1:
+            raise InvalidRequestError(f"--head applies to one log, but path={path} holds {len(directories)}")
     summaries = _process_logs(directories, lambda each: verify_chain(each, head and head.strip().lower()))
     if as_json:
         print_json(summaries)

@@ -73,6 +73,7 @@ class GatewayProcess(ABC):
         engine = self.engine = SearchEngine(
             network, consortium, versions, term_policy.allows_terms, metrics, tasks
         )
+        engine.get_response_delay = lambda: audit.record_delay_s
         network.on_routes_change = engine.update_site_routes
         self.named_tokens = NamedTokens(site, tasks)
 

@@ -6,6 +6,7 @@ import logging
 from functools import partial
 from pathlib import Path
 
+from tenbridge.audit.copying import AuditCopier
 from tenbridge.audit.log import AuditLog
 from tenbridge.background_budget import BackgroundBudget
 from tenbridge.config import Consortium, NodeConfig, prepare_process
@@ -28,6 +29,7 @@ from tenbridge.node.documents.load_lookups import LoadLookupService
 from tenbridge.node.documents.lookups import DocumentLookupService
 from tenbridge.node.documents.restore import RestoreService
 from tenbridge.node.documents.service import DocumentService
+from tenbridge.node.maintenance.audit_copies import AuditCopyService
 from tenbridge.node.maintenance.erasure import ErasureService
 from tenbridge.node.maintenance.erasure_pass import Eraser
 from tenbridge.node.maintenance.health import NodeHealth
@@ -170,6 +172,8 @@ async def _run_services(
     WatchRegistry(network, shards, tasks)
     WatchScanService(network, shards, policy, audit)
     monitor = ProcessMonitor(directory, level_file, network, reloader, audit)
+    AuditCopier(audit, network.get_site(config.site), tasks)
+    AuditCopyService(network, audit, tasks)
     network.register(READ_AUDIT, lambda _, query: audit.read_chunk(query))
     training_policy = TrainingPolicy(network, reloader.config, shards, tasks)
     training = TrainingService(

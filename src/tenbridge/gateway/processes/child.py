@@ -60,7 +60,7 @@ class AuditForwarder(AuditRecorder):
     def adopt_state(self, state: messages.AuditState) -> None:
         self._state_age_s = 0.0
         self.write_failure = state.write_failure
-        self.is_slow = state.is_slow
+        self.record_delay_s = state.record_delay_s
         self._forwarded_bytes = state.pending_bytes + self._channel.unsent_bytes
 
     def append_records(self, content: bytes, record_count: int = 1, refused_count: int = 0) -> None:

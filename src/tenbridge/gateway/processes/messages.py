@@ -24,7 +24,7 @@ class ChildSetup(Struct, frozen=True):
 class AuditState(Struct, frozen=True):
     write_failure: str | None = None
     pending_bytes: int = 0
-    is_slow: bool = False
+    record_delay_s: float = 0.0
 
 
 class ParentState(Struct, frozen=True):

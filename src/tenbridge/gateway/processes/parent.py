@@ -11,6 +11,7 @@ from pathlib import Path
 import msgspec
 from prometheus_client import Gauge, generate_latest
 
+from tenbridge.audit.copying import AuditCopier
 from tenbridge.audit.log import AuditLog
 from tenbridge.config import Consortium, GatewayConfig, encode_config
 from tenbridge.errors import UnavailableError
@@ -74,6 +75,7 @@ class ParentGateway(GatewayProcess):
             lambda: select_member_sources(self.network),
         )
         self._slots.start(self.tasks)
+        AuditCopier(self.audit, self.site, self.tasks)
         start_software_reports(self.site, level_file, self.tasks)
         SiteIdWitness(config.data_directory, self.site, self.tasks)
         positions = PositionWitness(config.data_directory, self.site, self.tasks)
@@ -182,12 +184,12 @@ class ParentGateway(GatewayProcess):
             await self.audit.flush()
         except OSError as error:
             return messages.AuditState(error.strerror or type(error).__name__, self.audit.pending_bytes)
-        return messages.AuditState(None, self.audit.pending_bytes, self.audit.is_slow)
+        return messages.AuditState(None, self.audit.pending_bytes, self.audit.record_delay_s)
 
     async def _exchange_state(self, child: ChildProcess) -> None:
         versions = self.versions
         audit_state = messages.AuditState(
-            self.audit.write_failure, self.audit.pending_bytes, self.audit.is_slow
+            self.audit.write_failure, self.audit.pending_bytes, self.audit.record_delay_s
         )
         own_state = messages.ParentState(
             versions.signed_record, versions.site_versions, audit_state, self.reloader.reload_count

@@ -7,15 +7,18 @@ from datetime import UTC, datetime
 import msgspec
 from aiohttp import web
 
-from tenbridge.errors import InvalidRequestError, TenbridgeError
+from tenbridge.errors import InvalidRequestError, TenbridgeError, UnsupportedMethodError
 from tenbridge.protocol.admin_api import AuditPage, AuditQuery, AuditRecord
 from tenbridge.protocol.audit import CURSOR_END_SUFFIX, CURSOR_OFFSET_SUFFIX, READ_AUDIT, AuditChunk
-from tenbridge.transport.network import SiteClient
+from tenbridge.protocol.audit_copies import READ_RECOVERED_AUDIT, RecoveredQuery
+from tenbridge.transport.network import Peer, SiteClient
 from tenbridge.web.json import create_json_response, decode_json
 from tenbridge.web.routes import Route, annotate_request, read_body
 
 MAX_BODY_BYTES = 64 * 1024
 READ_TIMEOUT_S = 10.0
+# In a cursor, this joins a node's name and that of the next recovered log that it holds.
+RECOVERED_SEPARATOR = "/recovered/"
 
 
 class AuditRoutes:
@@ -55,29 +58,36 @@ class AuditRoutes:
         cursor: dict[str, int] = {}
         problems: dict[str, str] = {}
 
-        async def read_log(process: str) -> None:
+        async def read_log(key: str) -> None:
+            process, is_recovered, _ = key.partition(RECOVERED_SEPARATOR)
             try:
-                if process == self._gateway_name:
+                if key == self._gateway_name:
                     chunk = await self._query_own_log(query)
-                elif peer := self._site.find_peer(process):
-                    chunk = await peer.call(READ_AUDIT, query, READ_TIMEOUT_S)
-                else:
+                elif (peer := self._site.find_peer(process)) is None:
                     problems[process] = "only that gateway serves its log"
                     return
+                elif not is_recovered:
+                    chunk = await peer.call(READ_AUDIT, query, READ_TIMEOUT_S)
+                else:
+                    key, chunk = await self._read_recovered_log(peer, key, query)
+            except UnsupportedMethodError:
+                # A node of the previous release holds no copies.
+                return
             except TenbridgeError as error:
                 problems[process] = error.detail
                 return
             records.extend(chunk.records)
             if chunk.next_block is not None:
-                cursor[process] = chunk.next_block
+                cursor[key] = chunk.next_block
                 if chunk.end_block is not None:
-                    cursor[process + CURSOR_END_SUFFIX] = chunk.end_block
+                    cursor[key + CURSOR_END_SUFFIX] = chunk.end_block
                 if chunk.next_offset:
-                    cursor[process + CURSOR_OFFSET_SUFFIX] = chunk.next_offset
+                    cursor[key + CURSOR_OFFSET_SUFFIX] = chunk.next_offset
             if chunk.problem is not None:
-                problems[process] = chunk.problem
+                problems[key] = chunk.problem
 
-        processes = [self._gateway_name, *(peer.name for peer in self._site.peers if query.include_nodes)]
+        nodes = [peer.name for peer in self._site.peers if query.include_nodes]
+        processes = [self._gateway_name, *nodes, *(name + RECOVERED_SEPARATOR for name in nodes)]
         if query.cursor:
             processes = [
                 name for name in query.cursor if not name.endswith((CURSOR_END_SUFFIX, CURSOR_OFFSET_SUFFIX))
@@ -85,6 +95,19 @@ class AuditRoutes:
         await asyncio.gather(*map(read_log, processes))
         page = AuditPage(records=records, cursor=cursor or None, problems=problems)
         return create_json_response(await asyncio.to_thread(_encode_records, page))
+
+    async def _read_recovered_log(self, peer: Peer, key: str, query: AuditQuery) -> tuple[str, AuditChunk]:
+        """Return the cursor's key for the next page, and the chunk."""
+        cursor, prefix = query.cursor or {}, peer.name + RECOVERED_SEPARATOR
+        request = RecoveredQuery(
+            msgspec.structs.replace(query, cursor=None),
+            frozenset([self._gateway_name, *(each.name for each in self._site.peers if each.is_connected)]),
+            key.removeprefix(prefix),
+            cursor.get(key, 0),
+            cursor.get(key + CURSOR_OFFSET_SUFFIX, 0),
+        )
+        reply = await peer.call(READ_RECOVERED_AUDIT, request, READ_TIMEOUT_S)
+        return prefix + reply.next_log_name, reply.chunk
 
 
 def _encode_records(page: AuditPage) -> dict[str, object]:

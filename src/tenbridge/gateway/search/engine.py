@@ -59,6 +59,8 @@ EARLY_WAIT_FRACTION = 0.15
 SHARED_FETCH_WAIT_S = 0.002
 MAX_ADMITTED_QUERIES = 4_096
 MAX_ADMITTED_EXACT_QUERIES = 256
+# The share of a search's timeout that a slow audit disk can take from its fan-out.
+MAX_RESPONSE_DELAY_FRACTION = 0.5
 MAX_SITE_FILTER_ADMISSIONS = 256
 
 _encode = msgspec.msgpack.Encoder().encode
@@ -92,6 +94,8 @@ class SearchEngine:
             lambda cost_class, sites: _create_admission(cost_class)
         )
         self.turns = TurnQueue()
+        # Returns how long a finished search would wait for its audit record.
+        self.get_response_delay: Callable[[], float] = lambda: 0.0
         self.prober = VersionProber(lambda: self._contexts[CostClass.SHORT], versions, tasks)
         self.create_routes(network, consortium)
         tasks.run_periodically(lambda: self.routes.ping_nodes(), 0.1, "ping nodes")
@@ -128,6 +132,9 @@ class SearchEngine:
                     user, SEARCHES_PER_TURN, MAX_WAIT_FRACTION * get_timeout(request)
                 )
             query = Query(request, origin, arrival_time)
+            query.deadline -= min(
+                self.get_response_delay(), MAX_RESPONSE_DELAY_FRACTION * get_timeout(request)
+            )
             if query.scope.sites is not None:
                 admission = admit_query(self._get_site_admission(cost_class, query.scope.sites))
             query.admission = admission

@@ -1,0 +1,223 @@
+"""Keeps a copy of each unarchived file of this process's audit log at one other node of the site.
+
+A new block is sent to the holder of its file before the responses that it releases, but they do not wait for
+the copy. A periodic sync closes gaps, replaces a holder that has failed, and releases surplus copies.
+"""
+
+import asyncio
+import hashlib
+import logging
+import math
+import socket
+import zlib
+from contextlib import suppress
+from pathlib import Path
+
+from tenbridge.audit.chain import (
+    ARCHIVED_SUFFIX,
+    DIGESTS_SUFFIX,
+    WrittenBlock,
+    list_files,
+    read_file_id,
+)
+from tenbridge.audit.log import AuditLog
+from tenbridge.clock import read_clock
+from tenbridge.errors import TenbridgeError, UnavailableError
+from tenbridge.protocol import audit_copies as methods
+from tenbridge.protocol.audit_copies import CopyList, CopyPart, CopyRelease
+from tenbridge.protocol.method import Empty
+from tenbridge.service import TaskSet
+from tenbridge.transport.network import Peer, SiteClient
+
+logger = logging.getLogger(__name__)
+
+CHECK_INTERVAL_S = 0.5
+SYNC_INTERVAL_S = 5.0
+CALL_TIMEOUT_S = 2.0
+RELEASE_TIMEOUT_S = 10.0
+# A silent node's complete copies count for this long, so that its restart causes no transfer of old files.
+MAX_HOLDER_SILENCE_S = 300.0
+# A transfer's size, and the pause after it. Together they allow 50 MB/s.
+PART_BYTES, PART_PAUSE_S = 1 << 20, 0.02
+
+
+class AuditCopier:
+    def __init__(self, audit: AuditLog, site: SiteClient, tasks: TaskSet) -> None:
+        self._directory, self._name, self._site = audit.directory, audit.process_name, site
+        self._audit = audit
+        # The node that gets new blocks, and the last one that it has confirmed.
+        self._holder: Peer | None = None
+        self._confirmed_block: WrittenBlock | None = None
+        # The blocks that are written while a new holder gets the earlier ones.
+        self._backlog: list[WrittenBlock] | None = None
+        self._listings: dict[Peer, tuple[float, CopyList]] = {}
+        self._sync_time = -math.inf
+        self._wake_event = asyncio.Event()
+        audit.on_block = self._send_block
+        tasks.run_periodically(self._check_copies, CHECK_INTERVAL_S, "copy the audit log", self._wake_event)
+
+    def _send_block(self, block: WrittenBlock) -> None:
+        if self._sync_time == -math.inf:
+            self._wake_event.set()
+        if self._backlog is not None:
+            self._backlog.append(block)
+        elif self._holder is not None and len(block.content) <= PART_BYTES:
+            self._holder.notify(
+                methods.STREAM_AUDIT_BLOCK, CopyPart(block.file_id, block.offset, block.content)
+            )
+
+    async def _check_copies(self) -> None:
+        if (block := self._audit.last_block) is None:
+            return
+        if (holder := self._holder) is not None and block is not self._confirmed_block:
+            size = 0
+            with suppress(TenbridgeError):
+                part = CopyPart(block.file_id, 0, b"")
+                size = await holder.call(methods.EXTEND_AUDIT_COPY, part, CALL_TIMEOUT_S)
+            self._holder, self._confirmed_block = holder if size >= block.end_offset else None, block
+        if self._holder is None or read_clock() >= self._sync_time + SYNC_INTERVAL_S:
+            await self._sync_copies(block)
+
+    async def _sync_copies(self, streamed_block: WrittenBlock) -> None:
+        if not (peers := await self._list_copies()):
+            self._holder = None
+            return
+        listings: dict[Peer | None, CopyList] = {peer: self._listings[peer][1] for peer in peers}
+        listing = listings.get(self._holder) if self._holder in self._site.serving_peers else None
+        if (
+            listing is None
+            or listing.sizes.get(streamed_block.file_id, 0) < streamed_block.end_offset
+            or streamed_block.file_id in listing.exposed_ids
+        ):
+            await self._start_stream(peers)
+        live_block = self._audit.last_block or streamed_block
+        held_ids = {file_id for listing in listings.values() for file_id in listing.sizes}
+        sizes = await asyncio.to_thread(_measure_final_files, self._directory, live_block.path)
+        # Lost files come first, because their records are not served until then.
+        for file_id in [*(held_ids - sizes.keys()), *sorted(sizes, reverse=True)]:
+            if read_clock() >= self._sync_time + SYNC_INTERVAL_S:
+                return
+            if file_id == live_block.file_id:
+                holder = self._holder
+            else:
+                holder = (
+                    await self._complete_copy(peers, file_id, sizes[file_id]) if file_id in sizes else None
+                )
+            if holder is not None or (file_id not in sizes and file_id != live_block.file_id):
+                await self._release_copies(file_id, [peer for peer in peers if peer is not holder])
+        if self._holder is None:
+            raise UnavailableError("no other node takes a copy of the audit log")
+
+    async def _list_copies(self) -> list[Peer]:
+        """Return the nodes that have answered, the best holder first."""
+        self._sync_time = now = read_clock()
+        peers = [peer for peer in self._site.peers if peer.name != self._name]
+
+        async def call_node(peer: Peer) -> None:
+            with suppress(TenbridgeError):
+                self._listings[peer] = (
+                    now,
+                    await peer.call(methods.LIST_AUDIT_COPIES, Empty(), CALL_TIMEOUT_S),
+                )
+
+        def rank_node(peer: Peer) -> tuple[bool, bool, int]:
+            is_same_host = self._listings[peer][1].host_name == socket.gethostname()
+            return (
+                peer not in self._site.serving_peers,
+                is_same_host,
+                zlib.crc32(f"{peer.name} {self._name}".encode()),
+            )
+
+        await asyncio.gather(*map(call_node, peers))
+        self._listings = {
+            peer: each
+            for peer, each in self._listings.items()
+            if peer in peers and now - each[0] < MAX_HOLDER_SILENCE_S
+        }
+        return sorted((peer for peer, each in self._listings.items() if each[0] == now), key=rank_node)
+
+    async def _start_stream(self, peers: list[Peer]) -> None:
+        self._holder = None
+        for peer in peers:
+            if (block := self._audit.last_block) is None:
+                return
+            backlog: list[WrittenBlock] = []
+            self._backlog = backlog
+            try:
+                if not await self._transfer_file(peer, block.file_id, block.end_offset):
+                    continue
+            finally:
+                self._backlog = None
+            self._holder = peer
+            for each in backlog:
+                self._send_block(each)
+            return
+
+    async def _complete_copy(self, peers: list[Peer], file_id: str, size: int) -> Peer | None:
+        """Return a node that has just confirmed a complete copy. A silent one may hold it instead."""
+        sizes = {peer: listing.sizes.get(file_id, 0) for peer, (_, listing) in self._listings.items()}
+        await self._release_copies(file_id, [peer for peer in peers if sizes[peer] > size])
+        holders = [peer for peer in self._site.serving_peers if sizes.get(peer) == size]
+        if holders and not set(holders).intersection(peers):
+            return None
+        for peer in sorted(peers, key=lambda peer: peer not in holders):
+            if await self._transfer_file(peer, file_id, size):
+                return peer
+        return None
+
+    async def _transfer_file(self, peer: Peer, file_id: str, size: int) -> bool:
+        """Return whether `peer` has the first `size` bytes."""
+        listing = self._listings[peer][1]
+        offset, is_exposed = listing.sizes.get(file_id, 0), file_id in listing.exposed_ids
+        while offset < size or is_exposed:
+            byte_count = min(max(size - offset, 0), PART_BYTES)
+            content = await asyncio.to_thread(
+                _read_part, _get_path(self._directory, file_id), offset, byte_count
+            )
+            try:
+                new_offset = await peer.call(
+                    methods.EXTEND_AUDIT_COPY, CopyPart(file_id, offset, content), CALL_TIMEOUT_S
+                )
+            except TenbridgeError as error:
+                logger.debug("%s took no copy of the audit log: %s", peer.name, error)
+                return False
+            if new_offset < offset + byte_count:
+                return False
+            offset, is_exposed = new_offset, False
+            listing.sizes[file_id] = offset
+            if offset < size:
+                await asyncio.sleep(PART_PAUSE_S)
+        return True
+
+    async def _release_copies(self, file_id: str, peers: list[Peer]) -> None:
+        for peer in peers:
+            if (copy_bytes := self._listings[peer][1].sizes.pop(file_id, None)) is not None:
+                release = await asyncio.to_thread(_create_release, self._directory, file_id, copy_bytes)
+                with suppress(TenbridgeError):
+                    await peer.call(methods.RELEASE_AUDIT_COPY, release, RELEASE_TIMEOUT_S)
+
+
+def _get_path(directory: Path, file_id: str) -> Path:
+    return directory / f"{file_id.partition('-')[0]}.audit"
+
+
+def _measure_final_files(directory: Path, live_path: Path) -> dict[str, int]:
+    """Return the sizes of the unarchived files before `live_path`, by id."""
+    archived_names = {path.stem for path in directory.glob("*" + ARCHIVED_SUFFIX)}
+    paths = [path for path in list_files(directory) if path < live_path and path.stem not in archived_names]
+    return {file_id: path.stat().st_size for path in paths if (file_id := read_file_id(path))}
+
+
+def _read_part(path: Path, offset: int, byte_count: int) -> bytes:
+    with path.open("rb") as file:
+        file.seek(offset)
+        return file.read(byte_count)
+
+
+def _create_release(directory: Path, file_id: str, copy_bytes: int) -> CopyRelease:
+    path, content = _get_path(directory, file_id), b""
+    if read_file_id(path) == file_id:
+        content = _read_part(path, 0, copy_bytes)
+    elif path < min(list_files(directory), default=path) and not path.with_suffix(DIGESTS_SUFFIX).exists():
+        return CopyRelease(file_id, copy_bytes, None)
+    return CopyRelease(file_id, len(content), hashlib.sha256(content).digest())

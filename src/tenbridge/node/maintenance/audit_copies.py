@@ -1,0 +1,82 @@
+"""Holds copies of the audit files of the site's other processes, and serves those that their owners lack."""
+
+import asyncio
+import socket
+import threading
+from collections import Counter
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from typing import Any, TypeVar
+
+from tenbridge.audit.copy_store import CopyStore
+from tenbridge.audit.copying import SYNC_INTERVAL_S
+from tenbridge.audit.log import AuditLog
+from tenbridge.errors import UnavailableError
+from tenbridge.protocol import audit_copies as methods
+from tenbridge.protocol.audit_copies import CopyList, CopyPart, CopyRelease, RecoveredChunk, RecoveredQuery
+from tenbridge.protocol.method import Empty, Identity
+from tenbridge.service import TaskSet
+from tenbridge.transport.network import IncomingCall, Network
+
+T = TypeVar("T")
+
+# A process is silent once it has missed this many listings. A count ignores this node's own pauses.
+MAX_MISSED_SYNC_COUNT = 3
+# Further blocks are dropped while the disk stalls. Their owner then notices the gap.
+MAX_QUEUED_BLOCKS = 64
+
+
+class AuditCopyService:
+    def __init__(self, network: Network, audit: AuditLog, tasks: TaskSet) -> None:
+        self._store = CopyStore(audit.directory)
+        # One thread, so that a reply covers every block that was streamed before the call.
+        self._executor = ThreadPoolExecutor(1, "audit copies")
+        self._queue_slots = threading.Semaphore(MAX_QUEUED_BLOCKS)
+        self._read_lock = asyncio.Lock()
+        self._missed_sync_counts: Counter[str] = Counter()
+        network.register_callback(methods.STREAM_AUDIT_BLOCK, self._queue_block)
+        network.register(methods.LIST_AUDIT_COPIES, self._list_copies)
+        network.register(methods.EXTEND_AUDIT_COPY, self._extend_copy)
+        network.register(methods.RELEASE_AUDIT_COPY, self._release_copy)
+        network.register(methods.READ_RECOVERED_AUDIT, self._read_recovered_log)
+        tasks.run_periodically(self._expose_copies, SYNC_INTERVAL_S, "expose the audit of silent processes")
+
+    def _queue_block(self, call: IncomingCall, part: CopyPart) -> None:
+        if self._queue_slots.acquire(blocking=False):
+            self._executor.submit(self._write_block, call.caller.name, part)
+
+    def _write_block(self, process: str, part: CopyPart) -> None:
+        self._queue_slots.release()
+        with suppress(OSError, UnavailableError):
+            self._store.stream_block(process, part)
+
+    async def _list_copies(self, caller: Identity, request: Empty) -> CopyList:
+        self._missed_sync_counts[caller.name] = 0
+        return CopyList(*await self._call_store(self._store.list_copies, caller.name), socket.gethostname())
+
+    async def _extend_copy(self, caller: Identity, part: CopyPart) -> int:
+        return await self._call_store(self._store.extend_copy, caller.name, part)
+
+    async def _release_copy(self, caller: Identity, release: CopyRelease) -> Empty:
+        await self._call_store(self._store.release_copy, caller.name, release)
+        return Empty()
+
+    async def _read_recovered_log(self, caller: Identity, request: RecoveredQuery) -> RecoveredChunk:
+        try:
+            async with self._read_lock:
+                return await asyncio.to_thread(self._store.read_chunk, request)
+        except OSError as error:
+            raise UnavailableError(f"a recovered log could not be read: {error.strerror}") from error
+
+    async def _expose_copies(self) -> None:
+        for process in await self._call_store(self._store.list_processes):
+            self._missed_sync_counts[process] += 1
+            if self._missed_sync_counts[process] > MAX_MISSED_SYNC_COUNT:
+                await self._call_store(self._store.expose_copies, process)
+
+    async def _call_store(self, function: Callable[..., T], *arguments: Any) -> T:
+        try:
+            return await asyncio.get_running_loop().run_in_executor(self._executor, function, *arguments)
+        except OSError as error:
+            raise UnavailableError(f"the copies of audit files are unusable: {error.strerror}") from error

@@ -1,0 +1,183 @@
+"""Another node holds a copy of each audit file, so one lost disk loses no record."""
+
+import hashlib
+import json
+import shutil
+from collections import Counter
+
+import pytest
+
+from tenbridge.audit import chain, copy_store
+from tenbridge.audit.copy_store import CopyStore
+from tenbridge.audit.retention import archive_files, enforce_retention
+from tenbridge.config import AuditConfig
+from tenbridge.errors import UnavailableError
+from tenbridge.protocol.admin_api import AuditQuery
+from tenbridge.protocol.audit_copies import CopyPart, CopyRelease, RecoveredQuery
+from tests.audit.support import read_indexes, write_blocks
+from tests.process.support import create_cluster, get_data_directory, restore_cluster
+from tests.support import wait_until
+from tests.support.commands import run_command
+
+SITE, GATEWAY = "site-00", "site-00-gateway-0"
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with create_cluster(tmp_path_factory.mktemp("copies"), sites=2, shards=1) as cluster:
+        yield cluster
+
+
+def list_holders(cluster, name, path):
+    """Return the nodes that have a complete copy of the audit file `path` of the process `name`."""
+    content, copy_path = path.read_bytes(), f"audit/copies/{name}/{chain.read_file_id(path)}.copy"
+    holders = []
+    for node in cluster.list_names("node", cluster.get_process(name).site):
+        try:
+            if (get_data_directory(cluster, node) / copy_path).read_bytes() == content:
+                holders.append(node)
+        except FileNotFoundError:
+            continue
+    return holders
+
+
+def list_audit_files(cluster, name):
+    return chain.list_files(get_data_directory(cluster, name) / "audit")
+
+
+def wait_for_copies(cluster, name):
+    wait_until(
+        lambda: all(len(list_holders(cluster, name, each)) == 1 for each in list_audit_files(cluster, name))
+    )
+
+
+def send_searches(gateway):
+    return [gateway.search("cash")["request_id"] for _ in range(10)]
+
+
+def count_records(cluster, site, kind, request_ids):
+    output = run_command(
+        "audit", "export", "--kind", kind, "--site", site, "--directory", cluster.directory
+    ).stdout
+    counts = Counter((each["request_id"], each["process"]) for each in map(json.loads, output.splitlines()))
+    assert set(counts.values()) <= {1}
+    return len({request_id for request_id, _ in counts}.intersection(request_ids))
+
+
+@pytest.mark.parametrize(("name", "kind"), [(GATEWAY, "request"), ("site-01-node-0", "foreign_search")])
+def test_records_survive_the_loss_of_their_disk(cluster, gateway, name, kind):
+    site, request_ids = cluster.get_process(name).site, []
+    for _ in range(2):
+        wait_for_copies(cluster, name)
+        request_ids.extend(send_searches(gateway))
+        cluster.wipe(name)
+        restore_cluster(cluster)
+        wait_until(lambda: count_records(cluster, site, kind, request_ids) == len(request_ids))
+    run_command("audit", "verify", cluster.directory)
+
+
+def test_disk_that_returns_to_an_earlier_state_loses_and_repeats_no_record(cluster, gateway, tmp_path):
+    directory, request_ids = get_data_directory(cluster, GATEWAY) / "audit", send_searches(gateway)
+    shutil.copytree(directory, tmp_path / "audit")
+    request_ids += send_searches(gateway)
+    wait_for_copies(cluster, GATEWAY)
+    cluster.kill(GATEWAY)
+    shutil.rmtree(directory)
+    shutil.copytree(tmp_path / "audit", directory)
+    restore_cluster(cluster)
+    wait_until(lambda: count_records(cluster, SITE, "request", request_ids) == len(request_ids))
+
+
+def test_copy_moves_from_a_failed_holder_and_ends_with_the_archive(cluster, gateway, tmp_path):
+    wait_for_copies(cluster, GATEWAY)
+    path = list_audit_files(cluster, GATEWAY)[-1]
+    (holder,) = wait_until(lambda: list_holders(cluster, GATEWAY, path))
+    cluster.pause(holder)
+    send_searches(gateway)
+    wait_until(lambda: set(list_holders(cluster, GATEWAY, path)) - {holder})
+    cluster.resume(holder)
+    copy_pattern = f"data/*/audit/copies/{GATEWAY}/{chain.read_file_id(path)}.copy"
+    wait_until(lambda: len(list(cluster.directory.glob(copy_pattern))) == 1)
+
+    recovered_logs = set(cluster.directory.glob("data/*/audit/recovered/*"))
+    cluster.restart(GATEWAY)
+    wait_until(lambda: archive_files(path.parent, tmp_path) or path.with_suffix(".archived").exists())
+    wait_until(lambda: not list(cluster.directory.glob(copy_pattern)))
+    wait_until(lambda: set(cluster.directory.glob("data/*/audit/recovered/*")) <= recovered_logs)
+
+
+def test_records_of_a_silent_node_are_served_until_it_returns(cluster, gateway):
+    name, auditor = "site-01-node-1", cluster.create_client("site-01", "auditor")
+    wait_for_copies(cluster, name)
+    cluster.kill(name)
+
+    def has_records():
+        page = auditor.query_audit(kind="start")
+        records = page.records
+        while page.cursor:
+            records += (page := auditor.query_audit(kind="start", cursor=page.cursor)).records
+        return name in {record.process for record in records}
+
+    wait_until(has_records)
+    assert name in auditor.query_audit().problems
+    restore_cluster(cluster)
+    wait_until(lambda: not list(cluster.directory.glob(f"data/*/audit/recovered/{name}.*")))
+
+
+@pytest.fixture
+def store(tmp_path):
+    (tmp_path / "holder").mkdir()
+    return CopyStore(tmp_path / "holder")
+
+
+def copy_log(store, directory, block_count):
+    write_blocks(directory, range(block_count))
+    (path,) = chain.list_files(directory)
+    store.extend_copy("owner", part := CopyPart(chain.read_file_id(path), 0, path.read_bytes()))
+    return part, [block.end_offset for block in chain.read_blocks(path)]
+
+
+def read_recovered_indexes(store):
+    indexes, request = [], RecoveredQuery(AuditQuery(limit=1), frozenset())
+    while True:
+        reply = store.read_chunk(request)
+        indexes += [record.fields["index"] for record in reply.chunk.records]
+        if reply.chunk.next_block is None:
+            return indexes
+        request = RecoveredQuery(request.query, frozenset(), reply.next_log_name, reply.chunk.next_block)
+
+
+@pytest.mark.parametrize(
+    ("block_count", "extra_bytes", "is_damaged", "expected"),
+    [(3, 0, False, []), (1, 0, False, [1, 2]), (2, 5, False, [2]), (3, 0, True, [0, 1, 2])],
+)
+def test_release_keeps_the_blocks_that_the_owner_lacks(
+    store, tmp_path, block_count, extra_bytes, is_damaged, expected
+):
+    part, end_offsets = copy_log(store, tmp_path / "owner", 3)
+    kept_bytes = end_offsets[block_count - 1] + extra_bytes
+    kept_content = bytes(kept_bytes) if is_damaged else part.content[:kept_bytes]
+    store.release_copy("owner", CopyRelease(part.file_id, kept_bytes, hashlib.sha256(kept_content).digest()))
+    assert store.list_copies("owner") == ({}, [])
+    assert read_recovered_indexes(store) == expected
+
+
+def test_recovered_logs_are_paged_and_deleted_only_after_they_are_archived(store, tmp_path):
+    for name in "ab":
+        part, _ = copy_log(store, tmp_path / name, 2)
+        store.release_copy("owner", CopyRelease(part.file_id, 0, hashlib.sha256().digest()))
+    assert read_recovered_indexes(store) == [0, 1, 0, 1]
+    config = AuditConfig(retention_s=-1)
+    assert enforce_retention(tmp_path / "holder", config)
+    first_log, _ = chain.list_recovered_logs(tmp_path / "holder")
+    assert archive_files(first_log, tmp_path / "archive") == 1
+    assert enforce_retention(tmp_path / "holder", config)
+    assert read_recovered_indexes(store) == read_indexes(tmp_path / "archive") == [0, 1]
+
+
+def test_copy_takes_no_block_after_a_gap_and_none_on_a_full_disk(store, tmp_path, monkeypatch):
+    part, (size,) = copy_log(store, tmp_path / "owner", 1)
+    assert store.extend_copy("owner", CopyPart(part.file_id, size + 1, b"block")) == size
+    monkeypatch.setattr(copy_store, "MIN_FREE_BYTES", 1 << 62)
+    with pytest.raises(UnavailableError, match="free"):
+        store.extend_copy("owner", CopyPart(part.file_id, size, b"block"))
