@@ -103,7 +103,11 @@ async def compare_servers(directory: Path) -> None:
     ca_file, server_file = write_certificates(directory)
     secret, token = create_token("analyst", "analyst")
     config = SimpleNamespace(
-        name="gateway", audit=AuditConfig(directory=directory), pseudonym_key=None, record_query_text=False
+        name="gateway",
+        data_directory=directory,
+        audit=AuditConfig(directory=directory),
+        pseudonym_key=None,
+        record_query_text=False,
     )
     audit = AuditLog(config)
     route = SearchRoute(ConstantEngine(), SearchMetrics(CollectorRegistry()), SearchAuditor(config))

@@ -39,7 +39,7 @@ CPU time is per search, for all nine nodes and for all three gateways, including
 | [Every answer waits for its record](bugs/answered-request-lacks-audit-record.md) | 8.1, 8.0, 6.9 | 22.8, 39.2, 14.3 | 3507, 3620, 3307 | 2053, 2080, 1828 |
 | That, and copies | 8.2, 7.4, 7.5 | 27.1, 34.8, 14.9 | 4325, 4302, 4512 | 2088, 1964, 2011 |
 
-At this rate nearly every search has a block of its own in each of three logs, so a copied block costs about 0.27 ms of CPU. A busy node shares a block among the searches of 5 ms, unless they are urgent,
-which makes that about 5% of a core. That estimate, and 40 sites, were not measured. The p99 varies more between equal runs than between the rows.
+At this rate nearly every search has a block of its own in each of three logs, so a copied block costs about 0.3 ms of CPU. A busy node shares a block among the searches of 5 ms, unless they are urgent,
+which makes that about 6% of a core. That estimate, and 40 sites, were not measured. The p99 varies more between equal runs than between the rows.
 
 **Test.** `tests/audit/test_copies.py`.

@@ -15,6 +15,7 @@ One file per bug, with its cause, fix and test.
 - [The asynchronous client failed queued calls, and any call in a second event loop](async-client-queue.md)
 - [`AsyncClient` raised `ssl.SSLError`](async-client-tls-error.md)
 - [A crash and then a power loss broke the audit chain](audit-chain-continues-from-unsynced-block.md)
+- [Audit commands omitted logs, and exited with 0](audit-commands-omit-logs.md)
 - [`audit verify` and `audit archive` stop at the first log with an error](audit-commands-stop-at-first-error.md)
 - [The audit log confused damage with interrupted writes](audit-damage-and-interrupted-writes.md)
 - [An audit export took quadratic time within each file](audit-export-is-quadratic.md)

@@ -11,7 +11,11 @@ from tests.process.support import get_data_directory
 
 
 def open_log(directory, **limits):
-    return AuditLog(SimpleNamespace(name="node", audit=AuditConfig(directory=directory, **limits)))
+    return AuditLog(
+        SimpleNamespace(
+            name="node", data_directory=directory, audit=AuditConfig(directory=directory, **limits)
+        )
+    )
 
 
 def write_blocks(directory, indexes, **limits):

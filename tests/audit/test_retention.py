@@ -24,7 +24,7 @@ def directory(tmp_path):
 def test_oldest_files_are_removed_only_after_they_were_archived(tmp_path, directory, config):
     assert enforce_retention(directory, config)
     assert read_indexes(directory) == list(range(60))
-    expected_counts = {str(directory): len(list_files(directory)) - 1}
+    expected_counts = {str(directory): len(list_files(directory))}
     assert run_json_command("audit", "archive", tmp_path / "data", tmp_path / "archive") == expected_counts
     assert not enforce_retention(directory, AuditConfig())
     assert read_indexes(directory) == list(range(60))

@@ -57,6 +57,24 @@ def test_crash_loses_no_record_of_a_document_read(cluster):
     assert sum(record.fields.get("status") == 200 for record in records) >= 21
 
 
+def test_export_names_the_gateways_that_it_has_not_read(cluster):
+    site = cluster.state.sites[0]
+    with open_first_gateway(cluster, "auditor") as auditor:
+        cluster.wait_until(lambda: auditor.query_audit().other_gateways)
+    arguments = (
+        "audit",
+        "export",
+        "--token",
+        site.tokens["auditor"],
+        "--ca-file",
+        cluster.state.ca_file,
+        "--url",
+    )
+    stderr = run_command(*arguments, site.gateway_urls[0], expected_exit_code=1).stderr
+    assert "the log of site-00-gateway-1 is incomplete" in stderr
+    run_command(*arguments, ",".join(site.gateway_urls))
+
+
 def test_export_continues_without_the_first_gateway(cluster):
     cluster.kill(GATEWAY)
     result = run_command("audit", "export", "--directory", cluster.directory, expected_exit_code=1)

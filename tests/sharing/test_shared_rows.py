@@ -120,6 +120,6 @@ def test_only_a_newer_chosen_policy_relaxes_the_rules_of_a_shard():
     assert not rules.adopt_policy(SitePolicy(revision=6)).default_private
 
 
-@pytest.mark.parametrize("purpose", [None, "", " \t\n", "\u00a0\u200b"])
+@pytest.mark.parametrize("purpose", [None, "", " \t\n", "\u00a0\u200b", "\u3164", "\ufe0f\u2800"])
 def test_blank_purpose_is_not_stated(purpose):
     assert not is_stated_purpose(purpose)

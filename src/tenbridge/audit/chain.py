@@ -187,6 +187,18 @@ def read_blocks(
             file.seek(offset + next_offset)
 
 
+def find_interrupted_offset(path: Path) -> int | None:
+    """Return the offset from which a writer that starts would detach the file's end."""
+    sequence = int(path.stem)
+    for block in read_blocks(path):
+        if isinstance(block, TruncatedBlockError) and sequence >= int(path.stem) + len(
+            _read_durable_digests(path)
+        ):
+            return int(block.fields["offset"])
+        sequence = block.sequence + 1 if isinstance(block, Block) else sequence + 1
+    return None
+
+
 def count_digests(path: Path) -> int:
     try:
         return path.with_suffix(DIGESTS_SUFFIX).stat().st_size // _DIGEST_BYTES

@@ -8,6 +8,7 @@ import hashlib
 import os
 import re
 import shutil
+from contextlib import suppress
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -85,6 +86,8 @@ class CopyStore:
     def expose_copies(self, process: str) -> None:
         for path in self._list_copy_paths(process):
             self._expose_copy(process, path)
+        with suppress(OSError):
+            (self._copies_directory / process).rmdir()
 
     def read_chunk(self, request: RecoveredQuery) -> RecoveredChunk:
         logs = [

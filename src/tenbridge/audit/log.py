@@ -16,11 +16,13 @@ import time
 from abc import ABC, abstractmethod
 from collections.abc import AsyncIterator, Callable
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from typing import Any
 
 import msgspec
 
 from tenbridge.audit.chain import ChainWriter, WrittenBlock
+from tenbridge.audit.directories import describe_former_logs, record_directory
 from tenbridge.audit.reading import PageStarts, read_chunk
 from tenbridge.audit.retention import enforce_retention
 from tenbridge.audit.timer import SharedTimer
@@ -143,7 +145,8 @@ class AuditLog(AuditRecorder):
         super().__init__(config.name)
         self.directory = config.audit.directory or config.data_directory / "audit"
         self._writer = ChainWriter(self.directory, config.audit.max_file_bytes)
-        self._config = config.audit
+        self._config, self._data_directory = config.audit, config.data_directory
+        self._former_directories: list[Path] = []
         self.is_archive_overdue = False
         self._read_lock = asyncio.Lock()
         self._page_starts = PageStarts()
@@ -247,14 +250,17 @@ class AuditLog(AuditRecorder):
                 self._page_starts,
                 cursor.get(name + CURSOR_OFFSET_SUFFIX, 0),
             )
-        if is_complete or chunk.problem is not None:
-            return chunk
-        return msgspec.structs.replace(chunk, problem="its newest records could not be written yet")
+        problems = [chunk.problem or (None if is_complete else "its newest records could not be written yet")]
+        if self._former_directories:
+            problems.append(await asyncio.to_thread(describe_former_logs, self._former_directories))
+        return msgspec.structs.replace(chunk, problem="; ".join(filter(None, problems)) or None)
 
     @contextlib.asynccontextmanager
     async def run_writer(self) -> AsyncIterator[None]:
         """A `start` record that follows no `stop` record marks a crash, and so a possible loss."""
         async with self._lock_directory():
+            with contextlib.suppress(OSError):
+                self._former_directories = record_directory(self._data_directory, self.directory)
             tasks = TaskSet()
             self.record_event("start", None, None)
             tasks.run_periodically(self.flush, FLUSH_INTERVAL_S, "write audit block")

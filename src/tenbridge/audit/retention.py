@@ -1,6 +1,8 @@
 """Archives the final files of an audit log, and deletes only archived ones. Every function blocks."""
 
+import fcntl
 import logging
+import os
 import shutil
 import time
 from pathlib import Path
@@ -11,6 +13,7 @@ from tenbridge.audit.chain import (
     RECOVERED_DIRECTORY,
     TRUNCATED_SUFFIX,
     count_digests,
+    find_interrupted_offset,
     list_files,
     list_missing_files,
     list_recovered_logs,
@@ -41,6 +44,27 @@ def archive_files(directory: Path, destination: Path) -> int:
         _copy_content(path, destination)
         path.with_suffix(ARCHIVED_SUFFIX).touch()
     return len(paths)
+
+
+def archive_last_file(directory: Path, destination: Path) -> int:
+    """Copy the newest file too, unless a process writes the log. Return the number of new copies.
+
+    The file gets no marker, because the process may return and continue from it.
+    """
+    descriptor = os.open(directory, os.O_RDONLY)
+    try:
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_SH | fcntl.LOCK_NB)
+        except BlockingIOError:
+            return 0
+        path = next(filter(read_first_write_time, reversed(list_files(directory))), None)
+        if path is None or _is_archived(path):
+            return 0
+        is_new = not (destination / path.name).exists()
+        _copy_content(path, destination, find_interrupted_offset(path))
+        return int(is_new)
+    finally:
+        os.close(descriptor)
 
 
 def enforce_retention(directory: Path, config: AuditConfig) -> bool:
@@ -81,10 +105,14 @@ def _list_final_files(directory: Path) -> list[tuple[Path, Path]]:
     return final_files[::-1]
 
 
-def _copy_content(path: Path, destination: Path) -> None:
+def _copy_content(path: Path, destination: Path, byte_count: int | None = None) -> None:
+    """`byte_count` omits the interrupted write that the next start detaches from `path`."""
     _create_directory(destination)
     for source in _list_content_paths(path):
-        content, target = source.read_bytes(), destination / source.name
+        content, target = (
+            source.read_bytes()[: byte_count if source == path else None],
+            destination / source.name,
+        )
         if not target.exists():
             write_atomically(target, content)
         if target.samefile(source) or target.read_bytes() != content:

@@ -31,7 +31,8 @@ def verify_logs(
     from tenbridge.audit.chain import RECOVERED_DIRECTORY
     from tenbridge.audit.reading import verify_chain
 
-    directories = _find_logs(path)
+    problems: dict[str, str] = {}
+    directories = _find_logs(path, problems)
     if head is not None and len(directories) > 1:
         directories = [each for each in directories if each.parent.name != RECOVERED_DIRECTORY] or directories
         if len(directories) > 1:
@@ -42,6 +43,7 @@ def verify_logs(
     elif summaries:
         headers = ("log", "first block", "blocks", "records", "dropped", "crashes", "head")
         print_table(headers, [(name, *msgspec.structs.astuple(each)) for name, each in summaries.items()])
+    _report_problems(problems)
     if len(summaries) < len(directories):
         raise typer.Exit(1)
 
@@ -52,19 +54,29 @@ def archive_logs(
     destination: Annotated[Path, typer.Argument(help="The archive, which gets the layout of PATH.")],
     as_json: JsonFlag = False,
 ) -> None:
-    """Copy the final files of the logs under PATH. A process deletes only files that were archived."""
-    from tenbridge.audit.retention import archive_files
+    """Copy the logs under PATH, except a running process's newest file. Only archived files are deleted."""
+    from tenbridge.audit.retention import archive_files, archive_last_file
 
     if destination.resolve().is_relative_to(path.resolve()):
         raise InvalidRequestError(f"destination={destination} must lie outside path={path}")
-    directories = _find_logs(path)
-    counts = _process_logs(
-        directories, lambda each: archive_files(each, destination / each.relative_to(path))
-    )
+    problems: dict[str, str] = {}
+    # A link below PATH may lead to the archive.
+    directories = [
+        each
+        for each in _find_logs(path, problems)
+        if not each.resolve().is_relative_to(destination.resolve())
+    ]
+
+    def archive_log(directory: Path) -> int:
+        target = destination / directory.relative_to(path)
+        return archive_files(directory, target) + archive_last_file(directory, target)
+
+    counts = _process_logs(directories, archive_log)
     if as_json:
         print_json(counts)
     elif counts:
         print_table(("log", "archived files"), list(counts.items()))
+    _report_problems(problems)
     if len(counts) < len(directories):
         raise typer.Exit(1)
 
@@ -103,6 +115,10 @@ def export_records(
     if not record_count:
         conditions = "".join(f" {name}={value}" for name, value in filters.items() if value)
         print_diagnostic(f"no audit record matches{conditions}")
+    _report_problems(problems)
+
+
+def _report_problems(problems: dict[str, str]) -> None:
     for process, detail in problems.items():
         print_diagnostic(f"error: the log of {process} is incomplete: {detail}")
     if problems:
@@ -128,6 +144,8 @@ def _read_site(
 
     endpoint = connection.get_gateway_endpoint("auditor")
     include_nodes = True
+    read_gateways: set[str] = set()
+    known_gateways: set[str] = set()
     for url in endpoint.urls:
         arguments: dict[str, Any] = msgspec.structs.asdict(query) | {"include_nodes": include_nodes}
         with Client(url, endpoint.token, endpoint.ca_file) as client:
@@ -138,17 +156,22 @@ def _read_site(
                     problems[url] = error.detail
                     break
                 include_nodes = False
+                read_gateways.add(page.gateway)
+                known_gateways.update(page.other_gateways)
                 _merge_problems(problems, page.problems)
                 yield page.records
                 if page.cursor is None:
                     break
                 arguments["cursor"] = page.cursor
+    # A gateway of release 0.2.0 does not state its name.
+    for name in sorted(known_gateways - read_gateways) if "" not in read_gateways else ():
+        problems[name] = "none of the given URLs answered as that gateway; pass the URL of each gateway"
 
 
 def _read_files(path: Path, query: "AuditQuery", problems: dict[str, str]) -> Iterator[list["AuditRecord"]]:
     from tenbridge.audit.reading import PageStarts, read_chunk
 
-    for directory in _find_logs(path):
+    for directory in _find_logs(path, problems):
         next_block: int | None = 0
         page_starts = PageStarts()
         while next_block is not None:
@@ -171,11 +194,14 @@ def _print_records(records: Iterable["AuditRecord"]) -> None:
         print_text(lines.decode().removesuffix("\n"))
 
 
-def _find_logs(path: Path) -> list[Path]:
-    directories = sorted(
-        {file.parent for pattern in ("*.audit", "*.digests") for file in path.rglob(pattern)}
-    )
-    if not directories:
+def _find_logs(path: Path, problems: dict[str, str]) -> list[Path]:
+    from tenbridge.audit.directories import find_logs
+
+    def report_error(error: OSError) -> None:
+        problems[str(error.filename)] = f"that path cannot be read: {error.strerror}"
+
+    directories = find_logs(path, report_error) if path.is_dir() else []
+    if not (directories or problems):
         raise InvalidRequestError(f"path={path} is not a directory with audit files")
     return directories
 

@@ -155,8 +155,11 @@ class AuditPage(Struct, frozen=True, kw_only=True):
     """Records of this gateway and the site's nodes. `cursor` is null on the last page.
 
     `problems` names each process whose log could not be read, with the cause.
+    With `include_nodes`, the first page lists the site's `other_gateways`, which serve their own logs.
     """
 
     records: list[AuditRecord]
     cursor: dict[str, int] | None
     problems: dict[str, str]
+    gateway: str = ""
+    other_gateways: list[str] = []

@@ -12,6 +12,8 @@ REASON_SEPARATOR = "; "
 RESTORE_REASON = "it was restored from nothing"
 # The key of the share filter for the members that have none of their own.
 OTHER_MEMBERS = "*"
+# The Hangul fillers and the empty Braille pattern are invisible, but count as letters or symbols.
+_BLANK_CHARACTERS = "\u115f\u1160\u3164\uffa0\u2800"
 
 # Filters that a document must all pass. They are JSON, because keys depend on the term index's format.
 ShareFilter = tuple[str, ...]
@@ -98,7 +100,10 @@ class ShardPolicy(Struct, frozen=True):
 
 def is_stated_purpose(purpose: str | None) -> bool:
     """Spaces, control characters and invisible ones state nothing."""
-    return any(unicodedata.category(character)[0] not in "CZ" for character in purpose or "")
+    return any(
+        unicodedata.category(character)[0] not in "CMZ" and character not in _BLANK_CHARACTERS
+        for character in purpose or ""
+    )
 
 
 def _get_share_filter(share_filters: dict[str, ShareFilter], site: str) -> ShareFilter:

@@ -10,7 +10,7 @@ from aiohttp import web
 from tenbridge.errors import InvalidRequestError, TenbridgeError, UnsupportedMethodError
 from tenbridge.protocol.admin_api import AuditPage, AuditQuery, AuditRecord
 from tenbridge.protocol.audit import CURSOR_END_SUFFIX, CURSOR_OFFSET_SUFFIX, READ_AUDIT, AuditChunk
-from tenbridge.protocol.audit_copies import READ_RECOVERED_AUDIT, RecoveredQuery
+from tenbridge.protocol.audit_copies import READ_RECOVERED_AUDIT, RecoveredChunk, RecoveredQuery
 from tenbridge.transport.network import Peer, SiteClient
 from tenbridge.web.json import create_json_response, decode_json
 from tenbridge.web.routes import Route, annotate_request, read_body
@@ -57,6 +57,7 @@ class AuditRoutes:
         records: list[AuditRecord] = []
         cursor: dict[str, int] = {}
         problems: dict[str, str] = {}
+        active_processes: set[str] = set()
 
         async def read_log(key: str) -> None:
             process, is_recovered, _ = key.partition(RECOVERED_SEPARATOR)
@@ -69,7 +70,9 @@ class AuditRoutes:
                 elif not is_recovered:
                     chunk = await peer.call(READ_AUDIT, query, READ_TIMEOUT_S)
                 else:
-                    key, chunk = await self._read_recovered_log(peer, key, query)
+                    reply = await self._read_recovered_log(peer, key, query)
+                    key, chunk = process + RECOVERED_SEPARATOR + reply.next_log_name, reply.chunk
+                    active_processes.update(reply.active_processes)
             except UnsupportedMethodError:
                 # A node of the previous release holds no copies.
                 return
@@ -93,11 +96,18 @@ class AuditRoutes:
                 name for name in query.cursor if not name.endswith((CURSOR_END_SUFFIX, CURSOR_OFFSET_SUFFIX))
             ]
         await asyncio.gather(*map(read_log, processes))
-        page = AuditPage(records=records, cursor=cursor or None, problems=problems)
+        page = AuditPage(
+            records=records,
+            cursor=cursor or None,
+            problems=problems,
+            gateway=self._gateway_name,
+            other_gateways=sorted(
+                active_processes - {self._gateway_name, *(each.name for each in self._site.peers)}
+            ),
+        )
         return create_json_response(await asyncio.to_thread(_encode_records, page))
 
-    async def _read_recovered_log(self, peer: Peer, key: str, query: AuditQuery) -> tuple[str, AuditChunk]:
-        """Return the cursor's key for the next page, and the chunk."""
+    async def _read_recovered_log(self, peer: Peer, key: str, query: AuditQuery) -> RecoveredChunk:
         cursor, prefix = query.cursor or {}, peer.name + RECOVERED_SEPARATOR
         request = RecoveredQuery(
             msgspec.structs.replace(query, cursor=None),
@@ -106,8 +116,7 @@ class AuditRoutes:
             cursor.get(key, 0),
             cursor.get(key + CURSOR_OFFSET_SUFFIX, 0),
         )
-        reply = await peer.call(READ_RECOVERED_AUDIT, request, READ_TIMEOUT_S)
-        return prefix + reply.next_log_name, reply.chunk
+        return await peer.call(READ_RECOVERED_AUDIT, request, READ_TIMEOUT_S)
 
 
 def _encode_records(page: AuditPage) -> dict[str, object]:

@@ -100,7 +100,9 @@ class WatchRoutes:
             filter_fields=frozenset(name for name, _ in list_conditions(search)),
         )
         annotate_request(
-            request, watch_id=watch.watch_id, **self._auditor.describe_query(watch.origin, search.query)
+            request,
+            watch_id=watch.watch_id,
+            **self._auditor.describe_query(watch.origin, search.query, search),
         )
         watch = replace(watch, query_bytes=len(await asyncio.to_thread(encode_query, watch)))
         page = await commit_request(self._site, 0, methods.ADD_WATCH, watch, CALL_TIMEOUT_S)

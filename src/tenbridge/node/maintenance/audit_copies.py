@@ -9,6 +9,8 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from typing import Any, TypeVar
 
+from msgspec.structs import replace
+
 from tenbridge.audit.copy_store import CopyStore
 from tenbridge.audit.copying import SYNC_INTERVAL_S
 from tenbridge.audit.log import AuditLog
@@ -65,15 +67,19 @@ class AuditCopyService:
     async def _read_recovered_log(self, caller: Identity, request: RecoveredQuery) -> RecoveredChunk:
         try:
             async with self._read_lock:
-                return await asyncio.to_thread(self._store.read_chunk, request)
+                # This comes first, so that a process that falls silent meanwhile is not omitted from both.
+                active_processes = list(self._missed_sync_counts)
+                reply = await asyncio.to_thread(self._store.read_chunk, request)
         except OSError as error:
             raise UnavailableError(f"a recovered log could not be read: {error.strerror}") from error
+        return replace(reply, active_processes=active_processes)
 
     async def _expose_copies(self) -> None:
-        for process in await self._call_store(self._store.list_processes):
+        for process in {*await self._call_store(self._store.list_processes), *self._missed_sync_counts}:
             self._missed_sync_counts[process] += 1
             if self._missed_sync_counts[process] > MAX_MISSED_SYNC_COUNT:
                 await self._call_store(self._store.expose_copies, process)
+                del self._missed_sync_counts[process]
 
     async def _call_store(self, function: Callable[..., T], *arguments: Any) -> T:
         try:
