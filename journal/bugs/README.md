@@ -90,6 +90,7 @@ One file per bug, with its cause, fix and test.
 - [One dead node and one restart stopped a site](dead-replica-and-restart.md)
 - [A delete waited for an unrelated shard](delete-needs-unrelated-shard.md)
 - [A delete of another spelling succeeds during a stall](delete-skips-spelling-check.md)
+- [The API's deletion of a file's path succeeded, and the file stayed shared](deleted-path-keeps-its-file.md)
 - [The gateways' deletion journal removed live and backed-up documents](deletion-journal-removes-live-documents.md)
 - [A crash left a bulk deletion without a record of its ids](deletion-record-lacks-ids.md)
 - [A truncated export or a list of ids deleted saved documents](deletion-without-proof.md)
@@ -153,6 +154,7 @@ One file per bug, with its cause, fix and test.
 - [One node's hung disk failed every round](hung-trainer-disk.md)
 - [Hybrid ranking missed its recall target](hybrid-recall.md)
 - [Corrections and deletes missed another spelling of an id](id-spelling.md)
+- [An id that had lost its leading zeros was neither deleted nor made private](id-without-leading-zeros-is-missed.md)
 - [An identifier beside a currency misses its other spellings](identifier-beside-currency-misses.md)
 - [An identifier absorbed its neighbour, and no notice said so](identifier-missed-without-notice.md)
 - [A search missed its own text where two groups of letters meet](identifier-spans-two-letter-groups.md)
@@ -230,6 +232,7 @@ One file per bug, with its cause, fix and test.
 - [A padded case misses its CSV rows](padded-case-misses-csv-rows.md)
 - [Padded ids were merged or missed](padded-ids-merge-or-miss.md)
 - [An interrupted restore left a shard in its earlier state](partial-install.md)
+- [A piped text file replaced the one before it](piped-file-replaces-earlier-file.md)
 - [A flag in a similar column was ignored](private-flag-in-metadata.md)
 - [A renamed private file, or a private row with a new id, was shared](private-text-is-shared-under-a-new-id.md)
 - [Build progress gave every member each bank's exact document count](progress-reveals-document-count.md)
@@ -347,6 +350,7 @@ One file per bug, with its cause, fix and test.
 - [A stalled upload was not retried](stalled-upload-not-retried.md)
 - [Status named a stalled audit disk only after 30 s](status-omits-stalled-audit-disk.md)
 - [A steady upload of over 60 s timed out](steady-upload-times-out.md)
+- [Documents with a true `metadata.private` stayed shared after the upgrade](stored-metadata-flag-stays-shared.md)
 - [Unrelated files in a server's directories stopped cutovers, erasures and starts](stray-index-file.md)
 - [A site accepted an access request while a loss closed it](submission-races-closure.md)
 - [An old version of a row shared it](superseded-duplicate-shares-row.md)

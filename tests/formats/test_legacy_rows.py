@@ -117,3 +117,25 @@ def test_delete_command_names_the_unmarked_chunks_of_the_first_release(start_clu
     run_command(*arguments, "row", "row#2", "row#3")
     run_command(*arguments, "INV")
     assert find_hit_ids(analyst, "word") == ["INV#2", "INV#3"]
+
+
+def test_finalisation_hides_the_documents_with_a_flag_in_their_metadata(start_cluster, tmp_path):
+    cluster = start_cluster(settings=content.SETTINGS, **content.RESTORED_TOPOLOGY)
+    flags = [{"private": True}, {"Private": "YES"}, {"PRIVATE": [1]}, {"private": "1.0"}]
+    metadata_by_id = {"row": flags[0]} | {f"row#{index}": flags[index % 4] for index in range(2, 600)}
+    documents = [
+        {"id": each, "text": "word", "metadata": metadata, "private": False}
+        for each, metadata in (metadata_by_id | {"shared": {"private": "no"}}).items()
+    ]
+    record = {"id": "record", "chunks": ["word", "word"], "metadata": flags[0], "private": False}
+    store_unmarked_documents(cluster, tmp_path / "backup", documents)
+    loader, admin = cluster.create_client(role="loader"), cluster.create_client(role="admin")
+    loader.put_documents([record, documents[0] | {"id": "explicit"}])
+    assert admin.finalize_upgrade().hidden_document_count == len(metadata_by_id)
+    assert admin.finalize_upgrade().hidden_document_count == 0
+    assert {each.id for each in loader.iterate_documents(private_only=True)} == metadata_by_id.keys()
+    stored = {
+        each.id: (each.text, each.metadata, each.is_chunk)
+        for each in loader.read_documents(list(metadata_by_id))
+    }
+    assert stored == {each: ("word", metadata, None) for each, metadata in metadata_by_id.items()}

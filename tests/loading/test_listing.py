@@ -173,3 +173,29 @@ def test_rejected_private_row_hides_its_stored_record(client, load_csv):
         ("first", {"amount": 12.5}, True),
         ("second", {"amount": 12.5}, True),
     ]
+
+
+def test_deletion_of_a_file_path_fails_and_names_the_id(cluster, client, tmp_path):
+    options = ("--directory", cluster.directory)
+    path = write_file(tmp_path / "Rossi/report.PDF", create_pdf("A report"))
+    run_command("load", tmp_path, *options)
+    (file_id,) = (each.id for each in client.iterate_documents())
+    client.put_documents({"id": each, "text": "A row"} for each in ("row.txt", "other"))
+    with pytest.raises(ConflictError, match=file_id):
+        client.delete_document("Rossi/report.PDF")
+    with pytest.raises(ConflictError, match=file_id):
+        client.delete_documents(["row.txt", "Rossi/report.PDF"])
+    assert len(list(client.iterate_documents())) == 3
+    client.delete_documents(["row.txt", "absent.txt"])
+    for value in ("Rossi/report.PDF", path):
+        assert file_id in run_command("delete", value, "other", *options, expected_exit_code=1).stderr
+    assert [each.id for each in client.iterate_documents()] == [file_id]
+    client.delete_documents(["Rossi/report.PDF", file_id])
+    assert not list(client.iterate_documents())
+
+
+@pytest.mark.parametrize("arguments", [["901"], ["901.0"], ["0901"], ["--case", "7"]])
+def test_deletion_of_a_number_without_its_zeros_fails(cluster, client, arguments):
+    client.put_document("000901", "cash", {"case_id": "007"})
+    error = run_command("delete", *arguments, "--directory", cluster.directory, expected_exit_code=1).stderr
+    assert "id='00" in error and client.read_documents(["000901"])

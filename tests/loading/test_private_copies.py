@@ -2,6 +2,7 @@
 
 import pytest
 
+from tenbridge.loading import spellings
 from tests.loading.memory_site import MemorySite, create_chunks, create_text
 from tests.loading.support import write_file
 
@@ -62,11 +63,13 @@ def test_equal_text_is_shared_if_the_rows_are_known_to_differ():
         [{"text": "new", "private": True}, {"text": ""}],
     ],
 )
-@pytest.mark.parametrize("is_legacy", [False, True])
-def test_rejected_private_row_hides_its_stored_copy(rows, is_legacy):
+@pytest.mark.parametrize("legacy_case", [None, "K", "7"])
+def test_rejected_private_row_hides_its_stored_copy(rows, legacy_case):
     site, chunks = MemorySite(), create_chunks("old", 2)
-    if is_legacy:
-        site.store_legacy_row("7", chunks, {"case_id": "K"})
+    if legacy_case:
+        site.store_legacy_row(
+            "7", chunks, {"case_id": legacy_case}, source="row" if legacy_case == "7" else None
+        )
     else:
         site.load_rows({"id": "7", "case_id": "K", "text": create_text("old", 2)})
     rows = [{"id": "7"} | each for each in rows]
@@ -91,3 +94,33 @@ def test_unreadable_file_that_moves_to_the_private_partition_hides_its_document(
     path.unlink()
     write_file(tmp_path / "private=true/report.txt", b"\xff")
     assert len(site.load_paths(tmp_path)) == 1 and site.list_contents() == [("old", True)]
+
+
+UUID = "3f2a9c10-77b4-4e0d-9a51-0c6b2d8e41f7"
+
+
+@pytest.mark.parametrize("private", [True, None])
+@pytest.mark.parametrize(
+    ("stored_id", "row_id"), [("000902", "902"), ("000902", "902.0"), ("902", "0902"), (UUID, UUID.upper())]
+)
+def test_row_is_not_stored_beside_an_equivalent_id(stored_id, row_id, private):
+    site = MemorySite()
+    site.load_rows({"id": stored_id, "case_id": "007", "text": "old"})
+    (rejection,) = site.load_rows({"id": row_id, "case_id": "7", "text": "new", "private": private})
+    assert repr(stored_id) in rejection.detail and list(site.documents) == [stored_id]
+
+
+@pytest.mark.parametrize("is_stored_private", [False, True])
+def test_flag_is_kept_for_an_id_whose_width_is_not_sampled(monkeypatch, is_stored_private):
+    monkeypatch.setattr(spellings, "_SAMPLED_IDS", 0)
+    site = MemorySite()
+    site.load_rows({"id": "000902", "text": "old", "private": is_stored_private})
+    assert (
+        len(site.load_rows({"id": "902", "text": "new", "private": None if is_stored_private else True})) == 1
+    )
+
+
+def test_numbers_that_differ_in_their_zeros_can_be_separate_rows():
+    site, row = MemorySite(), {"id": "007", "case_id": "A", "text": "first"}
+    site.load_rows(row)
+    assert site.load_rows(row, row | {"id": "07"}) == site.load_rows(row | {"id": "7", "case_id": "B"}) == []

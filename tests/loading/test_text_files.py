@@ -1,10 +1,14 @@
 """A text file has an opaque id, and every later load finds its document."""
 
+import os
+from pathlib import Path
+
 import pytest
 from msgspec.structs import replace
 
 from tenbridge.errors import InvalidRequestError
 from tenbridge.loading.documents import hash_path
+from tenbridge.loading.options import InputFormat
 from tests.loading.memory_site import MemorySite, create_chunks, create_text
 from tests.loading.support import write_file
 
@@ -266,3 +270,11 @@ def test_files_that_differ_in_their_suffix_are_both_kept(tmp_path):
     for suffix in ("txt", "md"):
         assert site.load_paths(write_file(tmp_path / f"notes.{suffix}", suffix)) == []
     assert site.list_contents() == [("md", False), ("txt", False)]
+
+
+def test_pipe_or_descriptor_is_no_text_file(tmp_path):
+    os.mkfifo(tmp_path / "pipe.txt")
+    with write_file(tmp_path / "a.txt", "text").open() as file:
+        for path in (tmp_path / "pipe.txt", Path(f"/dev/fd/{file.fileno()}"), Path("/dev/stdin")):
+            with pytest.raises(InvalidRequestError, match="cannot be stdin or a pipe"):
+                MemorySite().load_paths(path, input_format=InputFormat.TEXT)

@@ -230,3 +230,8 @@ def test_number_that_may_have_lost_digits_gives_one_warning(write_workbook):
     rows, warnings = [HEADER, *([each, "Cash", None, 4417123456789110] for each in "ab")], []
     assert len(map_input(write_workbook(rows), warnings.append)[0]) == 2
     assert len(warnings) == 1 and "column='branch'" in warnings[0]
+
+
+def test_rounded_number_without_a_plus_sign_is_no_id(tmp_path):
+    documents, (rejection,) = map_input(write_file(tmp_path / "a.csv", "id,text\n4.41712E15,a\n4E15,b\n"))
+    assert "rounded" in rejection.detail and [each["id"] for each in documents] == ["4E15"]

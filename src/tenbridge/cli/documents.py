@@ -17,8 +17,10 @@ from tenbridge.cli.output import configure_stdout, print_diagnostic, print_json,
 from tenbridge.errors import InvalidRequestError, NotFoundError, TenbridgeError, UnavailableError
 from tenbridge.limits import MAX_LOOKUP_IDS
 from tenbridge.loading.directories import TEXT_SUFFIXES
+from tenbridge.loading.documents import hash_path
 from tenbridge.loading.identifiers import (
     is_within_id_limit,
+    list_equivalent_ids,
     normalize_case_id,
     normalize_row_id,
     respell_case_id,
@@ -28,6 +30,7 @@ from tenbridge.protocol.api import StoredDocument
 from tenbridge.protocol.chunk_ids import OWN_CASE_SOURCE, get_parent_id
 from tenbridge.protocol.document_limits import check_record_id
 from tenbridge.protocol.listing import MAX_LIST_LIMIT
+from tenbridge.protocol.load_lookups import FILE_SUFFIXES
 from tenbridge.protocol.padding import remove_id_padding
 
 if TYPE_CHECKING:
@@ -49,6 +52,8 @@ class _StoredSpelling(NamedTuple):
 
     detail: str
     is_error: bool
+    # The given value that is a file's path, and whose deletion the gateway would refuse.
+    path: str | None = None
 
 
 @app.command("get")
@@ -125,7 +130,9 @@ def delete_documents(
     with connection.open_gateway("loader") as client:
         # A case deletion needs all shards too, so this lookup waits as long.
         case_spellings = _find_case_spellings(client, case_ids, all_ids) if case_ids else []
-        document_count, case_count = client.delete_documents(all_ids).acknowledged, len(case_ids or ())
+        paths = {each.path for each in spellings}
+        document_count = client.delete_documents([each for each in all_ids if each not in paths]).acknowledged
+        case_count = len(case_ids or ())
         client.delete_cases(case_ids or [])
     if lookup_error:
         spellings, lookup_error = _look_up_ids(connection, all_ids, stored_ids)
@@ -156,6 +163,9 @@ def _look_up_ids(
         with connection.open_gateway("loader", **_LOOKUP_OPTIONS) as client:
             spellings = _find_id_spellings(client, ids, deleted_ids) + _find_unmarked_chunks(client, ids)
             absent_ids = _list_absent_ids(client, [each for each in ids if each not in deleted_ids])
+            spellings += _find_equivalent_ids(client, absent_ids, ids) + _find_local_files(
+                client, absent_ids, ids
+            )
             return spellings + _find_files(client, "id", absent_ids, ids), None
     except TenbridgeError as error:
         return [], error
@@ -169,6 +179,30 @@ def _find_id_spellings(client: "Client", ids: list[str], deleted_ids: set[str]) 
     given_ids = [given for given, _ in pairs if _is_valid_id(given)]
     stored_ids = deleted_ids | {each.id for each in client.read_documents(given_ids)}
     return [_describe_spelling("id", given, other, given not in stored_ids) for given, other in pairs]
+
+
+def _find_equivalent_ids(client: "Client", absent_ids: list[str], ids: list[str]) -> list[_StoredSpelling]:
+    """A spreadsheet drops the leading zeros of a number."""
+    spellings, given_ids = [], set(ids)
+    for start in range(0, len(absent_ids), MAX_LOOKUP_IDS):
+        originals = {
+            other: each
+            for each in absent_ids[start : start + MAX_LOOKUP_IDS]
+            for other in list_equivalent_ids(_read_cell(each)) - _list_id_spellings(each)
+        }
+        documents = client.read_documents(originals.keys() - given_ids)
+        spellings += [_describe_spelling("id", originals[each.id], each.id, True) for each in documents]
+    return spellings
+
+
+def _find_local_files(client: "Client", absent_ids: list[str], ids: list[str]) -> list[_StoredSpelling]:
+    """A value may be the path that `load` was given, from which the file's id is derived."""
+    paths = [each for each in absent_ids if each.lower().removesuffix(".gz").endswith(FILE_SUFFIXES)]
+    originals = dict(zip(client.derive_file_ids(list(map(hash_path, paths))), paths, strict=True))
+    return [
+        _describe_spelling("id", originals[each.id], each.id, True)
+        for each in client.read_documents(originals.keys() - ids)
+    ]
 
 
 def _find_unmarked_chunks(client: "Client", ids: list[str]) -> list[_StoredSpelling]:
@@ -221,6 +255,7 @@ def _find_files(client: "Client", name: str, values: Iterable[str], ids: list[st
             f"id={each.id!r} is stored with the path {each.path!r}, and is not deleted with "
             f"{name}={originals[each.path]!r}; pass its id if you mean it",
             True,
+            originals[each.path],
         )
         for each in client.list_file_documents(sorted(originals))
         if each.id not in given_ids
@@ -270,7 +305,7 @@ def _list_id_spellings(document_id: str) -> set[str]:
 def _list_case_spellings(case_id: str) -> set[str]:
     loaded_id = respell_case_id(normalize_case_id(_read_cell(case_id)))
     spellings = (case_id, loaded_id, _OWN_CASE_PREFIX + case_id, case_id.removeprefix(_OWN_CASE_PREFIX))
-    return set(map(str.strip, spellings))
+    return set(map(str.strip, spellings)) | list_equivalent_ids(loaded_id)
 
 
 def _read_cell(text: str) -> str:

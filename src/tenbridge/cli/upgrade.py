@@ -44,6 +44,10 @@ def _print_status(status: "UpgradeStatus", as_json: bool) -> None:
     rows = [(each.name, each.software_version, each.supported_feature_level) for each in status.participants]
     print_table(("name", "release", "supported level"), rows)
     print_text(f"\nFeature level {status.feature_level} is finalised.")
+    if status.hidden_document_count:
+        print_text(
+            f"Documents made private for their true metadata.private: {status.hidden_document_count:,}."
+        )
     for blocker in status.blockers:
         print_text(f"Level {status.target_level} waits because {blocker}.")
     if status.target_level > status.feature_level and not status.blockers:

@@ -2,6 +2,7 @@
 
 import re
 import reprlib
+from collections.abc import Iterable
 from decimal import Decimal
 
 from tenbridge.limits import MAX_ID_BYTES
@@ -9,7 +10,7 @@ from tenbridge.loading.options import DecimalSeparator, normalize_name
 from tenbridge.loading.rows import Row, read_nested_fields
 
 # What a spreadsheet makes of a long number, after dropping its last digits.
-_ROUNDED_NUMBER = re.compile(r"-?\d([.,]\d+)?[Ee]\+\d+")
+_ROUNDED_NUMBER = re.compile(r"-?\d([.,]\d+)?[Ee]\+\d+|-?\d[.,]\d+[Ee]\d+")
 # The result of a failed formula in any language, such as `#REF!`, or a number that is wider than its column.
 _ERROR_VALUE = re.compile(r"#\W?[^\W\d_][\w/]{1,20}[!?]|#N/?[ABDV]|#GETTING_DATA|#{3,}|Err:5\d\d")
 # Either a zero fraction, or a group of thousands.
@@ -18,6 +19,9 @@ _ZERO_FRACTION = re.compile(r"(?![1-9]\d{0,2}\.000$)(-?\d+)\.0+")
 _NULL_IDS = frozenset(("", "null", "(null)", "<null>", "[null]", "\\n", "n/a", "#n/a", "<na>", "nan"))
 # These may be real ids, but as a case id they would join unrelated rows.
 _NULL_CASE_IDS = _NULL_IDS | {"-", "na", "none", "nil"}
+_UUID = re.compile(r"[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}", re.IGNORECASE)
+# The widths to which a system may pad its numeric ids with zeros.
+ALL_ID_WIDTHS = range(2, 21)
 _MAX_EXACT_FLOAT = 2**53
 # Most ids match. A null spelling has no digit, and a number that needs conversion has a `.` or a `+`.
 _is_plain_id = re.compile(rf"(?=.{{1,{MAX_ID_BYTES}}}\Z)[A-Za-z_/-]*+[0-9][\w/-]*", re.ASCII).fullmatch
@@ -42,6 +46,14 @@ def respell_number(row_id: str) -> str | None:
     if match := _ZERO_FRACTION.fullmatch(row_id):
         return match[1]
     return f"{row_id}.0" if row_id.removeprefix("-").isdecimal() else None
+
+
+def list_equivalent_ids(row_id: str, widths: Iterable[int] = ALL_ID_WIDTHS) -> set[str]:
+    """Return a number without its leading zeros and with those of `widths`, or a UUID in either case."""
+    if (digits := normalize_case_id(row_id)).isdecimal():
+        digits = digits.lstrip("0") or "0"
+        return {digits, *(digits.zfill(width) for width in widths if width > len(digits))} - {row_id}
+    return {row_id.lower(), row_id.upper()} - {row_id} if _UUID.fullmatch(row_id) else set()
 
 
 def normalize_case_id(text: str) -> str:

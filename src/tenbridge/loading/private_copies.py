@@ -9,6 +9,7 @@ from tenbridge.client import Client
 from tenbridge.errors import InvalidRequestError
 from tenbridge.limits import MAX_LOOKUP_IDS
 from tenbridge.loading.documents import EXPLICIT_CASE_SOURCE, IdSource, hash_path
+from tenbridge.loading.identifiers import list_equivalent_ids
 from tenbridge.loading.inventory import Inventory
 from tenbridge.loading.private_rows import PREFIX_LENGTH, UNFLAGGED_ROWS
 from tenbridge.loading.stored_rows import get_stored_case_id
@@ -33,6 +34,7 @@ def reject_private_copies(client: Client, inventory: Inventory) -> None:
     for document in _read_absent_private_records(client, inventory):
         if directories is None:
             directories = _index_rows(inventory)
+        _match_id(inventory, document)
         _match_text(inventory, document)
         _match_directory(inventory, document, directories)
     for rows in inventory.list_batches("position IN (SELECT position FROM private_copies)"):
@@ -80,6 +82,15 @@ def _index_rows(inventory: Inventory) -> list[str]:
     database.execute("CREATE INDEX unflagged_texts_by_prefix ON unflagged_texts (prefix, case_id)")
     database.execute("CREATE INDEX file_directories_by_directory ON file_directories (directory)")
     return sorted(directories)
+
+
+def _match_id(inventory: Inventory, document: StoredDocument) -> None:
+    """The sample of `sample_id_widths` may lack the width of this id."""
+    statement = (
+        f"INSERT OR IGNORE INTO private_copies SELECT position, ? FROM rows WHERE id = ? AND {UNFLAGGED_ROWS}"
+    )
+    for other_id in list_equivalent_ids(document.id, ()):
+        inventory.database.execute(statement, [f"its id resembles the private id={document.id!r}", other_id])
 
 
 def _match_text(inventory: Inventory, document: StoredDocument) -> None:

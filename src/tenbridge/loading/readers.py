@@ -2,6 +2,8 @@
 
 import gzip
 import io
+import os
+import re
 import sys
 import zlib
 from collections.abc import Callable, Iterator, Sequence
@@ -34,6 +36,7 @@ from tenbridge.loading.values import BOOLEANS
 
 MAX_ROW_CHARACTERS = MAX_BODY_BYTES
 
+_DESCRIPTOR_PATH = re.compile(r"/+(dev/stdin|(dev|proc/.+)/fd/\d+)")
 _WORKBOOK_SIGNATURES = (b"PK\x03\x04", b"\xd0\xcf\x11\xe0")
 
 
@@ -98,7 +101,7 @@ class InputReader:
         self, path: Path, file: InputFile, name: PurePath, input_format: InputFormat
     ) -> Iterator[Row]:
         if is_text_file := self._options.is_text_format(input_format):
-            _check_text_file(file, name, self._options)
+            _check_text_file(path, file, self._options)
         try:
             with ExitStack() as stack:
                 stream: Any = sys.stdin.buffer if path == STDIN_PATH else stack.enter_context(path.open("rb"))
@@ -231,17 +234,18 @@ def _get_file_id(name: PurePath) -> str:
     return name.with_suffix("").as_posix()
 
 
-def _check_text_file(file: InputFile, name: PurePath, options: LoadOptions) -> None:
+def _check_text_file(path: Path, file: InputFile, options: LoadOptions) -> None:
     """Options that name a column suggest a table, whose private rows would be shared as one text."""
     missing_columns = [each for each in options.list_named_columns() if each not in file.partitions]
     if missing_columns or options.training_pairs or options.id_column or options.text_columns:
         column = next(iter(missing_columns), options.id_column or options.text_names[0])
         cause = f"a text file has no columns, such as column={column!r}; pass --format csv if it is a table"
         raise MalformedInputError(file.name, 0, cause)
-    if not name.name or name.name == STDIN_PATH.name:
-        raise MalformedInputError(
-            file.name, 0, "a text file is identified by its name, so it cannot be stdin"
-        )
+    # These name another file in each process, also when stdin is redirected from a regular one.
+    is_descriptor = _DESCRIPTOR_PATH.fullmatch(os.path.abspath(path))
+    if path == STDIN_PATH or is_descriptor or (path.exists() and not path.is_file()):
+        cause = "a text file is identified by its name, so it cannot be stdin or a pipe; save it as a file"
+        raise MalformedInputError(file.name, 0, cause)
 
 
 def _read_text_file(file: InputFile, name: PurePath, text: io.TextIOWrapper) -> Row:

@@ -1,11 +1,15 @@
 """Applies the true flag of a rejected row to its stored copy, whose text and metadata stay."""
 
+from msgspec.structs import replace
+
 from tenbridge.client import Client
 from tenbridge.errors import ConflictError
 from tenbridge.loading.documents import IdSource, InputRow, encode_json
 from tenbridge.loading.inventory import Inventory
+from tenbridge.loading.options import CASE_FIELD
 from tenbridge.loading.stored_rows import StoredRows
 from tenbridge.protocol.api import DocumentLine, StoredDocument
+from tenbridge.protocol.chunk_ids import OWN_CASE_SOURCE
 
 
 def hide_stored_copies(client: Client, inventory: Inventory, *, dry_run: bool) -> int:
@@ -42,6 +46,10 @@ def _is_stored_copy(row: InputRow, stored_id: str, inventory: Inventory, stored:
 
 def _encode_private_record(record_id: str, chunks: list[StoredDocument]) -> bytes:
     first = chunks[0]
+    if first.source == OWN_CASE_SOURCE:
+        # An earlier release gave this row a case that names only itself.
+        metadata = {name: value for name, value in first.metadata.items() if name != CASE_FIELD}
+        first = replace(first, metadata=metadata, source=None)
     line = DocumentLine(
         record_id,
         metadata=first.metadata,

@@ -1,14 +1,24 @@
 """Keeps a row from being stored beside its copy under another spelling of its id."""
 
 from collections import defaultdict
-from itertools import chain
+from collections.abc import Iterable
+from itertools import chain, islice
 
 from tenbridge.client import Client
 from tenbridge.loading.documents import IdSource, InputRow
-from tenbridge.loading.identifiers import is_within_id_limit, respell_case_id, respell_number
+from tenbridge.loading.identifiers import (
+    ALL_ID_WIDTHS,
+    is_within_id_limit,
+    list_equivalent_ids,
+    normalize_case_id,
+    respell_case_id,
+    respell_number,
+)
 from tenbridge.loading.inventory import Inventory
-from tenbridge.loading.stored_rows import StoredRows
+from tenbridge.loading.stored_rows import StoredRows, get_stored_case_id
 from tenbridge.protocol.padding import remove_id_padding
+
+_SAMPLED_IDS = 10_000
 
 
 def adopt_written_ids(client: Client, inventory: Inventory, *, are_pairs: bool) -> None:
@@ -25,10 +35,19 @@ def adopt_written_ids(client: Client, inventory: Inventory, *, are_pairs: bool) 
         inventory.update_rows(rows)
 
 
+def sample_id_widths(client: Client, inventory: Inventory) -> set[int]:
+    """Return the widths of the site's first ids that have leading zeros, if the input has numeric ids."""
+    if not inventory.select_value("SELECT 1 FROM rows WHERE id >= '0' AND id < ':'"):
+        return set()
+    ids = (each.id for each in islice(client.iterate_documents(), _SAMPLED_IDS))
+    return {len(each) for each in ids if each.startswith("0") and each.isdecimal()}
+
+
 class IdSpellings:
     """The other spellings of the ids of one batch that the site may hold."""
 
-    def __init__(self, client: Client, rows: list[InputRow]) -> None:
+    def __init__(self, client: Client, rows: list[InputRow], id_widths: Iterable[int]) -> None:
+        """A private row is compared with ids of every width, and any other with those of `id_widths`."""
         rows = [row for row in rows if row.id_source != IdSource.FILE]
         stripped_ids = [remove_id_padding(row.get_id()) for row in rows]
         padded_ids = defaultdict(list)
@@ -40,7 +59,14 @@ class IdSpellings:
             if (
                 spellings := [
                     each
-                    for each in (stripped_id, _respell_id(row, stripped_id), *padded_ids.get(stripped_id, ()))
+                    for each in (
+                        stripped_id,
+                        _respell_id(row, stripped_id),
+                        *padded_ids.get(stripped_id, ()),
+                        *sorted(
+                            list_equivalent_ids(stripped_id, ALL_ID_WIDTHS if row.private else id_widths)
+                        ),
+                    )
                     if each and each != row.id and each != row.former_id and is_within_id_limit(each)
                 ]
             )
@@ -71,8 +97,19 @@ class IdSpellings:
                 for each in other_ids
                 if self._documents[each].text.strip() in inventory.read_content(row).text
             ]
-        if other_ids:
-            _reject_spelling(row, other_ids[0])
+        equivalent_ids = list_equivalent_ids(remove_id_padding(row.get_id()))
+        equivalent_ids.discard(normalize_case_id(row.get_id().strip()) if "." in row.get_id() else "")
+        for other_id in other_ids:
+            if other_id not in equivalent_ids or self._may_be_stored_as(row, other_id, inventory):
+                _reject_spelling(row, other_id)
+                return
+
+    def _may_be_stored_as(self, row: InputRow, other_id: str, inventory: Inventory) -> bool:
+        """`7` and `007` may be two rows. They are if the input has both, or if their cases differ."""
+        case_id = get_stored_case_id(self._documents[other_id])
+        if row.case_id and case_id and case_id not in (row.case_id, *list_equivalent_ids(row.case_id)):
+            return False
+        return not inventory.select_input_ids([other_id])
 
 
 def reject_respelled_rows(client: Client, inventory: Inventory) -> None:

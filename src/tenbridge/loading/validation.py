@@ -1,6 +1,7 @@
 """The first phase of a load: reads all input, and checks it against the site. It writes nothing."""
 
 from collections.abc import Callable, Iterable
+from functools import partial
 
 from msgspec.structs import astuple
 
@@ -17,7 +18,12 @@ from tenbridge.loading.options import LoadOptions
 from tenbridge.loading.private_copies import reject_private_copies
 from tenbridge.loading.private_rows import check_private_documents
 from tenbridge.loading.rows import Rejection, Row
-from tenbridge.loading.spellings import IdSpellings, adopt_written_ids, reject_respelled_rows
+from tenbridge.loading.spellings import (
+    IdSpellings,
+    adopt_written_ids,
+    reject_respelled_rows,
+    sample_id_widths,
+)
 from tenbridge.loading.staging import RowStager
 from tenbridge.loading.stored_rows import StoredRows
 from tenbridge.loading.text_files import TextFileResolver
@@ -60,7 +66,8 @@ class InputValidator:
             inventory.database.execute("UPDATE rows SET private = 1 WHERE private IS NULL")
         reject_respelled_rows(client, inventory)
         batches = inventory.list_batches("error IS NULL")
-        for rows, (spellings, stored) in map_concurrently(self._fetch_batch, batches, options.concurrency):
+        fetch_batch = partial(self._fetch_batch, id_widths=sample_id_widths(client, inventory))
+        for rows, (spellings, stored) in map_concurrently(fetch_batch, batches, options.concurrency):
             if stored.documents or spellings.list_respelled_ids() or any(map(_needs_stored_row, rows)):
                 inventory.update_rows([row for row in rows if self._check_row(row, spellings, stored)])
         self.migration.reject_orphaning_rows()
@@ -97,8 +104,8 @@ class InputValidator:
         if self._options.default_flag is None:
             reject_private_copies(self._client, inventory)
 
-    def _fetch_batch(self, rows: list[InputRow]) -> tuple[IdSpellings, StoredRows]:
-        spellings = IdSpellings(self._client, rows)
+    def _fetch_batch(self, rows: list[InputRow], id_widths: set[int]) -> tuple[IdSpellings, StoredRows]:
+        spellings = IdSpellings(self._client, rows, id_widths)
         former_ids = [row.former_id for row in rows if row.former_id]
         ids_to_read = [row.get_id() for row in rows if _needs_stored_row(row)]
         ids_to_read += [*former_ids, *spellings.list_respelled_ids()]

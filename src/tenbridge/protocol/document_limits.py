@@ -24,7 +24,7 @@ from tenbridge.protocol.chunk_ids import (
 from tenbridge.protocol.documents import Document
 
 MAX_METADATA_DEPTH = 64
-_TRUE_SPELLINGS = frozenset({"true", "t", "yes", "y", "1", "1.0"})
+TRUE_SPELLINGS = frozenset({"true", "t", "yes", "y", "1", "1.0"})
 
 _encode_json = msgspec.json.Encoder(decimal_format="number").encode
 
@@ -70,8 +70,11 @@ def create_record(line: DocumentLine) -> list[Document]:
     check_record_id(line.id)
     if line.if_revision and line.if_exists is False:
         raise InvalidRequestError(f"if_revision={line.if_revision} contradicts if_exists=false")
-    if line.metadata and line.private is None:
-        _check_misplaced_flag(line.metadata)
+    if line.metadata and line.private is None and (name := find_misplaced_flag(line.metadata)):
+        raise InvalidRequestError(
+            f"metadata.{name}={line.metadata[name]!r} does not make a document private; set private=true "
+            "beside metadata, or private=false to share the document"
+        )
     if line.metadata and line.source == OWN_CASE_SOURCE:
         _check_own_case(line, line.metadata.get("case_id"))
     if line.chunks is not None:
@@ -89,16 +92,15 @@ def measure_document_bytes(document: Document) -> int:
     return len(document.id.encode()) + len(document.text.encode()) + len(document.metadata)
 
 
-def _check_misplaced_flag(metadata: dict[str, Any]) -> None:
+def find_misplaced_flag(metadata: dict[str, Any]) -> str | None:
+    """Return the name of a field `private` with a true value."""
     for name, value in metadata.items():
         if name.strip().lower() != "private":
             continue
         flags = value if isinstance(value, list) else [value]
-        if any(str(flag).strip().lower() in _TRUE_SPELLINGS for flag in flags):
-            raise InvalidRequestError(
-                f"metadata.{name}={value!r} does not make a document private; set private=true beside "
-                "metadata, or private=false to share the document"
-            )
+        if any(str(flag).strip().lower() in TRUE_SPELLINGS for flag in flags):
+            return name
+    return None
 
 
 def _check_own_case(line: DocumentLine, case_id: object) -> None:

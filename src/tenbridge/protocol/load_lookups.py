@@ -11,6 +11,8 @@ from tenbridge.protocol.method import Caller, Method
 
 # The metadata field with a text file's path within the loaded directory.
 PATH_FIELD = "source_path"
+# The suffixes that make a file one record. `load` omits a further `.gz` from its path.
+FILE_SUFFIXES = (".txt", ".md", ".pdf", ".docx", ".eml", ".xlsx")
 # The opaque id of a text file.
 FILE_ID = re.compile(r"file-[0-9a-f]{32}")
 

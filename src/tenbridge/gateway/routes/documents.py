@@ -12,6 +12,7 @@ from tenbridge.gateway.routes.id_lists import parse_deletion
 from tenbridge.gateway.routes.listing import create_listing_route
 from tenbridge.gateway.routes.lookups import LookupRoutes
 from tenbridge.gateway.writes.bodies import Budget, WriteAdmission, WriteRequest, normalize_document_path
+from tenbridge.gateway.writes.file_paths import refuse_file_paths
 from tenbridge.gateway.writes.writer import DocumentWriter
 from tenbridge.protocol.api import (
     BulkResponse,
@@ -154,6 +155,7 @@ class DocumentRoutes:
 
     async def _delete_document(self, request: web.Request, write: WriteRequest) -> DeletionResponse:
         check_record_id(record_id := _read_path_id(request))
+        await refuse_file_paths(self._site, [record_id])
         await self._writer.delete_documents(write, [record_id])
         return DeletionResponse(1)
 
@@ -168,6 +170,7 @@ class DocumentRoutes:
             case_ids=case_ids[:MAX_AUDITED_IDS],
             dry_run=dry_run,
         )
+        await refuse_file_paths(self._site, deletion.ids)
         await record_write_attempt(request)
         await self._writer.delete_documents(write, deletion.ids)
         document_count = 0

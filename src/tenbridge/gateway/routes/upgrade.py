@@ -7,6 +7,7 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from tenbridge.errors import UnavailableError
+from tenbridge.gateway.writes.legacy_flags import apply_legacy_flags
 from tenbridge.protocol.status import ProcessFigures
 from tenbridge.protocol.upgrade_api import UpgradeStatus
 from tenbridge.protocol.upgrades import (
@@ -70,7 +71,9 @@ class UpgradeRoutes:
             )
         )
         await self._ask_nodes(level)
-        return create_json_response(replace(status, feature_level=level))
+        hidden_count = await apply_legacy_flags(self._site)
+        annotate_request(request, hidden_document_count=hidden_count)
+        return create_json_response(replace(status, feature_level=level, hidden_document_count=hidden_count))
 
     async def _ask_nodes(self, finalised_level: int = 0) -> dict[str, NodeSoftware]:
         figures = await self._read_figures()
