@@ -5,6 +5,7 @@ One file per bug, with its cause, fix and test.
 - [An abandoned restore left chunks that no delete removed](abandoned-restore-leaves-partial-records.md)
 - ["No document contains the identifier" did not name the filter](absent-identifier-ignores-filter.md)
 - [Abstentions leave fewer contributors than P7's check requires (open)](abstentions-lower-contributor-count.md)
+- [After `--accept-data-loss` and a resize, one emptied disk closed the site](accepted-loss-closes-site-after-resize.md)
 - [Access routes ignored a rollback](access-routes-ignore-rollback.md)
 - [Three ambiguous exports load without a rejection](ambiguous-exports.md)
 - [Ambiguous identifiers gave an unqualified "no match"](ambiguous-identifier-spellings.md)
@@ -136,6 +137,7 @@ One file per bug, with its cause, fix and test.
 - [A flag conflict reported a shared row as private](flag-conflict-reports-shared-row-as-private.md)
 - [A flag conflict restored old text, or left a row shared](flag-conflict-reverts-row.md)
 - [Another consortium's registry activated a version that did not exist](foreign-registry.md)
+- [A gateway with the former shard count wrote backups that lacked half of the documents](former-shard-count-truncates-backup.md)
 - [A fragment before a number is shared](fragment-before-number-is-shared.md)
 - [A frozen host serves a deleted document](frozen-host-serves-deleted-document.md)
 - [The release gate sometimes rejected a test's round](frozen-round-rejected-in-test.md)
@@ -143,6 +145,7 @@ One file per bug, with its cause, fix and test.
 - [An upgraded gateway with a full disk exited at its start](full-gateway-disk-fails-upgrade.md)
 - [One node with a full disk failed every round](full-trainer-disk.md)
 - [A gateway that could not reach a leader failed its writes](gateway-cannot-reach-leader.md)
+- [A restore took its generation from one wall clock](generations-follow-wall-clock.md)
 - [A grouped hit lost its text and metadata](grouped-hit-loses-text.md)
 - [A grouped identifier search of tiny documents got `limit_exceeded`](grouped-identifier-size-error.md)
 - [A request on a half-closed connection gets no response](half-closed-connection.md)
@@ -272,6 +275,7 @@ One file per bug, with its cause, fix and test.
 - [Provisioning commands refused their input after changing files](replace-with-two-new-addresses-fails.md)
 - [A replaced node's key stayed valid, and a restart forgot quota usage](replaced-key-and-quota-restart.md)
 - [Each replaced node extended the erasure deadline](replacement-extends-erasure-deadline.md)
+- [After an earlier restore from nothing, a lost shard never recovered](replacements-never-learn-earlier-restore.md)
 - [A replayed training import made replicas diverge](replayed-import-diverges-replicas.md)
 - [Listing access requests sent the analyst's name to every member](request-list-sends-user-name.md)
 - [A restored and reopened site kept refusing all banks](reset-policy-replaces-backup-policy.md)
@@ -286,11 +290,13 @@ One file per bug, with its cause, fix and test.
 - [`backup restore` kept state that was older than the backup](restore-keeps-state-older-than-backup.md)
 - [A restore from nothing dropped the restrictions of a site that had closed](restore-of-closed-site-drops-restrictions.md)
 - [A restore kept outdated documents without counting them](restore-omits-unknown-order.md)
+- [The plan of a restore had no placement](restore-plan-lacks-placement.md)
 - [A restore made a declined access request pending again](restore-reopens-evicted-denial.md)
 - [A restore revives the chunks of a row that was reloaded, then deleted or edited](restore-revives-chunks-of-reloaded-row.md)
 - [A restored site showed its analysts deleted documents](restore-revives-deletes.md)
 - [A reopening revived a token and an approval that ended before the backup](restore-revives-revocation-in-backup.md)
 - [A restore left chunks of a private row shared](restore-shares-chunks.md)
+- [After a restore from nothing, puts were shared despite `default_private`](restore-shares-default-private-puts.md)
 - [A restore with a waiting version stops training and rollouts](restore-with-waiting-version-stops-training.md)
 - [A case deletion with a restored key gets 200 and deletes nothing](restored-key-drops-case-deletion.md)
 - [`--resume` skipped or rejected rows that the site lacked](resume-trusts-checkpoint.md)
@@ -354,6 +360,7 @@ One file per bug, with its cause, fix and test.
 - [Unrelated files in a server's directories stopped cutovers, erasures and starts](stray-index-file.md)
 - [A site accepted an access request while a loss closed it](submission-races-closure.md)
 - [An old version of a row shared it](superseded-duplicate-shares-row.md)
+- [A reversed resize succeeded, and advised wiping two of three replicas](superseded-resize-advises-wipe.md)
 - [One surviving gateway stopped a restored consortium](surviving-gateway-record.md)
 - [A takeover among restored sites abandoned committed versions](takeover-abandons-committed-versions.md)
 - [One bank's faulty link blocked a takeover](takeover-blocked-by-one-holder.md)

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from tenbridge.cluster.descriptions import NodeDescription
 from tenbridge.cluster.launcher import Launcher
 from tenbridge.cluster.ports import PortReservation
+from tenbridge.cluster.resizing import finish_resize
 from tenbridge.config import encode_config
 from tenbridge.errors import ConflictError, InvalidRequestError
 from tenbridge.index.segment import open_segment
@@ -172,6 +173,13 @@ def test_invalid_resize_changes_nothing(start_cluster):
         admin.resize_site(addresses | {"new": "no port"})
     resize_site(cluster, 3)
     assert (admin.get_status().placement.revision, cluster.state) == (0, state)
+
+    # The waiting command of a resize that another one has reversed.
+    layout = Launcher(cluster.directory).load_layout()
+    site = layout.get_site(SITE)
+    withdrawn = replace(site, nodes=(*site.nodes[1:], replace(site.nodes[0], name="added")))
+    with pytest.raises(ConflictError, match="superseded"):
+        finish_resize(withdrawn, layout.get_organisation_directory(SITE), 0, 60, print)
 
 
 def test_nodes_copy_the_segments_of_the_shards_that_they_gain(start_cluster):

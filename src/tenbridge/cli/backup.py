@@ -134,6 +134,8 @@ def plan_restore(
     plan = restore.plan_restore(path, config_file, use_coordinator=not without_coordinator)
     write_atomically(output, msgspec.json.encode(plan))
     _print_restore_point(plan.backup)
+    names = [node.name for node in plan.placement.nodes if node.shards] if plan.placement else []
+    print_text(f"The shards go to {', '.join(names)}, which must all run.")
     print_text(f"Next: run `tenbridge backup install` with {output} on every node's host.")
 
 

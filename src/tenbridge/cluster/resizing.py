@@ -16,7 +16,7 @@ from tenbridge.cluster.provisioning import check_site_description, provision_sit
 from tenbridge.cluster.restore import discard_shard_data
 from tenbridge.cluster.state import load_cluster_state
 from tenbridge.config import Consortium, SiteEntry, load_config
-from tenbridge.errors import ConfigurationError, DeadlineExceededError, UnavailableError
+from tenbridge.errors import ConfigurationError, ConflictError, DeadlineExceededError, UnavailableError
 from tenbridge.files import write_atomically
 from tenbridge.protocol.api import StatusResponse
 from tenbridge.protocol.placement import PlacementStatus, SitePlacement
@@ -69,6 +69,7 @@ def finish_resize(
         while True:
             with suppress(UnavailableError, DeadlineExceededError):
                 if (status := client.get_status().placement) and status.revision >= revision:
+                    _require_described_nodes(site, status)
                     if not status.is_moving:
                         _record_placement(
                             directory, SitePlacement(status.revision, site.shard_count, status.nodes)
@@ -82,6 +83,15 @@ def finish_resize(
                     "repeat the command to wait for them"
                 )
             time.sleep(POLL_INTERVAL_S)
+
+
+def _require_described_nodes(site: SiteDescription, status: PlacementStatus) -> None:
+    names = sorted(node.name for node in status.nodes if not node.is_leaving)
+    if names != sorted(node.name for node in site.nodes):
+        raise ConflictError(
+            f"a later resize or restore has superseded this one, and the site has nodes={names}; "
+            "stop and wipe none of them"
+        )
 
 
 def _find_installed_file(directory: OrganisationDirectory, consortium_file: Path) -> Path:

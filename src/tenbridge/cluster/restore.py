@@ -12,12 +12,13 @@ from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 from rocksdict import Rdict, WriteBatch
 
 from tenbridge.cluster.launcher import Launcher
 from tenbridge.cluster.organisation import CONFIG_FILE
 from tenbridge.cluster.state import load_cluster_state
-from tenbridge.config import Consortium, NodeConfig, load_config, load_consortium
+from tenbridge.config import Consortium, NodeConfig, SiteEntry, load_config, load_consortium
 from tenbridge.errors import (
     ConfigurationError,
     ConflictError,
@@ -29,6 +30,7 @@ from tenbridge.files import sync_path
 from tenbridge.protocol.backup import (
     CONTROL_KEY,
     DOCUMENT_KEY_BYTES,
+    POSITION_KEY,
     READ_VERSION_HISTORY,
     BackupSummary,
     ModelPart,
@@ -44,7 +46,7 @@ from tenbridge.protocol.data_loss import DataLoss
 from tenbridge.protocol.feature_levels import require_supported_level
 from tenbridge.protocol.generations import GENERATION_DURATION_MS, get_generation
 from tenbridge.protocol.method import Empty
-from tenbridge.protocol.placement import create_placement
+from tenbridge.protocol.placement import SitePlacement, create_placement
 from tenbridge.protocol.policy import RESTORE_REASON
 from tenbridge.protocol.status import GET_NODE_STATUS
 from tenbridge.protocol.versions import Manifest, RolloutRecord
@@ -76,11 +78,15 @@ _SHARD_FILES = (RECORD_FILE, "erasure.json")
 
 
 class RestorePlan(msgspec.Struct, frozen=True):
-    """`generation` is the plan's time in milliseconds since the epoch."""
+    """`generation` is at least the plan's time in milliseconds since the epoch.
+
+    A plan of release 0.2.0 has no `placement`, and then each node uses its own entry.
+    """
 
     backup: BackupSummary
     generation: int
     history: VersionHistory
+    placement: SitePlacement | None = None
 
 
 def plan_restore(backup_path: Path, config_path: Path, *, use_coordinator: bool = True) -> RestorePlan:
@@ -96,17 +102,58 @@ def plan_restore(backup_path: Path, config_path: Path, *, use_coordinator: bool 
             f"{backup_path} is of site={summary.site!r} with shard_count={summary.shard_count}, "
             f"not of site={site.name!r} with shard_count={site.shard_count}"
         )
-    _verify_signatures(backup_path, consortium)
+    with backup_path.open("rb") as file:
+        values = read_state_values(file, CONTROL_KEY).values()
+        file.seek(0)
+        positions = read_state_values(file, POSITION_KEY).values()
+    controls = [msgspec.msgpack.decode(each, type=ControlState) for each in values]
+    _verify_signatures(backup_path, controls, consortium)
     history = asyncio.run(_fetch_history(config, consortium, use_coordinator))
-    return RestorePlan(summary, time.time_ns() // 1_000_000, history)
+    placement = _select_placement(site, config.data_directory, controls)
+    # This host's clock may be behind the times from which the site's earlier state is numbered.
+    earlier_times_ms = [
+        round(summary.latest_time * 1_000),
+        placement.revision,
+        _read_intact_generation(config.data_directory),
+        decode_signed(history.record, RolloutRecord).get_closure_revision(site.name) if history.record else 0,
+        *(get_generation(msgspec.msgpack.decode(each)[1]) * GENERATION_DURATION_MS for each in positions),
+    ]
+    generation = max(round(time.time() * 1_000), max(earlier_times_ms) + GENERATION_DURATION_MS)
+    return RestorePlan(summary, generation, history, placement)
 
 
-def _verify_signatures(backup_path: Path, consortium: Consortium) -> None:
+def _select_placement(site: SiteEntry, data_directory: Path, controls: list[ControlState]) -> SitePlacement:
+    """Return the newest placement that this host knows, without its unfinished moves.
+
+    An entry lacks a spare's takeover. The backup's placement counts only if the site still has those nodes.
+    """
+    newest = create_placement(site)
+    saved = (open_placement_file(data_directory).value or {}).get(site.name)
+    if saved and saved.shard_count == site.shard_count and saved.revision >= newest.revision:
+        newest = saved
+    names = {node.name for node in newest.nodes}
+    for placement in filter(None, (control.placement for control in controls)):
+        if placement.revision > newest.revision and {node.name for node in placement.nodes} == names:
+            newest = placement
+    settled = create_placement(newest.update_entry(site))
+    # An erasure must still wait for a node without shards whose disk holds documents.
+    nodes = tuple(
+        replace(node, may_store_data=node.may_store_data or previous.may_store_data)
+        for node, previous in zip(settled.nodes, newest.nodes, strict=True)
+    )
+    return replace(settled, revision=newest.revision, nodes=nodes)
+
+
+def _read_intact_generation(data_directory: Path) -> int:
+    with suppress(CorruptionError):
+        return read_generation(data_directory)
+    return 0
+
+
+def _verify_signatures(backup_path: Path, controls: list[ControlState], consortium: Consortium) -> None:
     """A site verifies its record and its manifests with one key, so the record stands for both."""
     verifier = Verifier(consortium.signing_public_key)
-    with backup_path.open("rb") as file:
-        controls = read_state_values(file, CONTROL_KEY).values()
-    for record in filter(None, (msgspec.msgpack.decode(each, type=ControlState).record for each in controls)):
+    for record in filter(None, (control.record for control in controls)):
         try:
             verifier.open_record(record)
         except CorruptionError as error:
@@ -124,18 +171,27 @@ def restore_local_site(
     state = load_cluster_state(launcher.directory)
     site = state.get_site(header.site if isinstance(header, SiteHeader) else None)
     nodes = [process for process in state.processes if (process.role, process.site) == ("node", site.name)]
-    config_paths = [Path(node.kit_directory) / CONFIG_FILE for node in nodes]
-    plan = plan_restore(backup_path, config_paths[0], use_coordinator=use_coordinator)
+    # Another node may have run under a later restore or placement than the first.
+    newest_node = max(nodes, key=lambda node: _read_newest_revision(Path(node.data_directory), site.name))
+    plan = plan_restore(
+        backup_path, Path(newest_node.kit_directory) / CONFIG_FILE, use_coordinator=use_coordinator
+    )
+    nodes = [node for node in nodes if plan.placement and plan.placement.get_node(node.name)]
     if not discard_data:
         for node in nodes:
             _require_no_documents(Path(node.data_directory))
     # This ends paused nodes, and workers that a killed node has left behind.
     launcher.stop_processes([node.name for node in nodes], grace_period_s=0)
-    for config_path in config_paths:
-        install_backup(backup_path, config_path, plan, discard_data=discard_data)
+    for node in nodes:
+        install_backup(backup_path, Path(node.kit_directory) / CONFIG_FILE, plan, discard_data=discard_data)
     for node in nodes:
         launcher.start_process(node.name, timeout_s)
     return plan
+
+
+def _read_newest_revision(data_directory: Path, site_name: str) -> int:
+    saved = (open_placement_file(data_directory).value or {}).get(site_name)
+    return max(_read_intact_generation(data_directory), saved.revision if saved else 0)
 
 
 def _require_no_documents(data_directory: Path) -> None:
@@ -146,21 +202,21 @@ def _require_no_documents(data_directory: Path) -> None:
         )
 
 
-def _has_run_generation(data_directory: Path, generation: int) -> bool:
-    with suppress(CorruptionError):
-        return read_generation(data_directory) == generation and (data_directory / RECORD_FILE).exists()
-    return False
-
-
 def install_backup(backup_path: Path, config_path: Path, plan: RestorePlan, *, discard_data: bool) -> None:
     """Give a stopped node its shards. Its former data goes only after the whole backup has been read."""
     require_supported_level(plan.backup.feature_level, backup_path)
     config = load_config(config_path, NodeConfig)
     site = load_consortium(config).get_site(config.site)
-    shards = next((node.shards for node in site.nodes if node.name == config.name), None)
-    if shards is None or plan.backup.site != site.name:
+    placement = plan.placement or create_placement(site)
+    if (plan.backup.site, plan.backup.shard_count) != (site.name, site.shard_count):
         raise ConfigurationError(
-            f"name={config.name!r} is not a node of the plan's site={plan.backup.site!r}"
+            f"name={config.name!r} is not a node of the plan's site={plan.backup.site!r} with "
+            f"shard_count={plan.backup.shard_count}"
+        )
+    if (node := placement.get_node(config.name)) is None:
+        raise ConfigurationError(
+            f"name={config.name!r} is not among the plan's nodes; if the site still has this node, create "
+            "a new plan on this host, and install it on every node"
         )
     directory = config.data_directory
     directory.mkdir(mode=0o700, parents=True, exist_ok=True)
@@ -175,7 +231,12 @@ def install_backup(backup_path: Path, config_path: Path, plan: RestorePlan, *, d
             )
         if not discard_data:
             _require_no_documents(directory)
-        if _has_run_generation(directory, plan.generation):
+        if (generation := _read_intact_generation(directory)) > plan.generation:
+            raise ConflictError(
+                f"name={config.name!r} has generation={generation}, which is newer than the plan's "
+                f"generation={plan.generation}; create a new plan on this host, and install it on every node"
+            )
+        if generation == plan.generation and (directory / RECORD_FILE).exists():
             raise ConflictError(
                 f"name={config.name!r} has run since it got the plan's generation={plan.generation}; "
                 "create a new plan, and install it on every node"
@@ -183,11 +244,11 @@ def install_backup(backup_path: Path, config_path: Path, plan: RestorePlan, *, d
         staging = directory / STAGING_DIRECTORY
         remove_staging_directory(directory)
         try:
-            terms = _unpack_backup(backup_path, plan, shards, staging, ModelStore(directory / "models"))
+            terms = _unpack_backup(backup_path, plan, node.shards, staging, ModelStore(directory / "models"))
             discard_shard_data(directory)
             record_placement(directory, site, config.name)
             # It supersedes the placements in the backup, and those that other processes remember.
-            placement = msgspec.structs.replace(create_placement(site), revision=plan.generation)
+            placement = replace(placement, revision=plan.generation)
             open_placement_file(directory).write_value({site.name: placement})
             write_generation(directory, plan.generation)
             staging.rename(directory / "documents")

@@ -44,7 +44,8 @@ DISK_TIMEOUT_S = 2.0
 class PositionWitness:
     """Follows the highest committed position of each shard. See `node/state/positions.py`."""
 
-    def __init__(self, directory: Path, site: SiteClient, tasks: TaskSet) -> None:
+    def __init__(self, directory: Path, site: SiteClient, policy: "PolicyWitness", tasks: TaskSet) -> None:
+        self._shard_count, self._policy = site.entry.shard_count, policy
         file = StateFile(directory / "positions", PositionReport)
         report = file.value or PositionReport()
         self._positions, self._restore_time_ms = dict(report.positions), report.restore_time_ms
@@ -69,7 +70,12 @@ class PositionWitness:
         )
 
     def _create_report(self) -> PositionReport:
-        return PositionReport(dict(self._positions), self._restore_time_ms)
+        return PositionReport(
+            dict(self._positions),
+            self._restore_time_ms,
+            self._shard_count,
+            self._policy.get_private_revision(),
+        )
 
     async def _await_positions(self, peer: Peer, failure_event: asyncio.Event) -> None:
         report = self._create_report()
@@ -117,6 +123,9 @@ class PolicyWitness:
         tasks.run_periodically(
             self._update_copy, POLICY_INTERVAL_S, "copy the policy", retry_s=RETRY_INTERVAL_S
         )
+
+    def get_private_revision(self) -> int:
+        return next((copy.policy.revision for copy in self._copies if copy.policy.default_private), 0)
 
     async def save_copy(self) -> None:
         """Return once the copy has every change that was committed before the call."""

@@ -43,7 +43,7 @@ from tenbridge.node.search.service import SearchService
 from tenbridge.node.state.data_loss import DataLossGuard
 from tenbridge.node.state.feature_level import FeatureLevelService
 from tenbridge.node.state.models import NodeModels
-from tenbridge.node.state.placement import PlacementRecorder, check_placement
+from tenbridge.node.state.placement import PlacementRecorder, check_placement, select_min_generation
 from tenbridge.node.state.policy import PolicyService
 from tenbridge.node.state.positions import PositionService
 from tenbridge.node.state.readmission import ReadmissionService
@@ -127,8 +127,9 @@ async def _run_services(
     budget = BackgroundBudget()
     # An erasure waits for snapshot transfers.
     snapshot_timeout_s = min(settings.rollout_timeout_s, settings.erasure_deadline_s)
+    entry, placement = consortium.get_site(config.site), network.get_site(config.site).placement
     for replica in shards.replicas.values():
-        replica.log.require_generation(config.min_generation)
+        replica.log.require_generation(select_min_generation(config, entry, placement, replica.shard))
         replica.log.transfers.pace_chunk = budget.create_pacer(snapshot_timeout_s).pace_step
     models = NodeModels(network, consortium, directory / "models", budget)
     verifier = Verifier(consortium.signing_public_key)

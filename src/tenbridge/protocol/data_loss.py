@@ -1,10 +1,11 @@
 """The messages by which a site detects that it has lost data, and closes. See `node/state/data_loss.py`."""
 
 import secrets
-from typing import NamedTuple
+from typing import Annotated, NamedTuple
 
 from msgspec import Struct, field
 
+from tenbridge.protocol.feature_levels import gate_field
 from tenbridge.protocol.method import Caller, Empty, Method
 from tenbridge.protocol.policy import SitePolicy, TrainingSettings
 
@@ -29,10 +30,16 @@ ShardPositions = dict[int, EntryId]
 
 
 class PositionReport(Struct, frozen=True):
-    """`restore_time_ms` names the last restore by an earlier release, which used log positions again."""
+    """`restore_time_ms` names the last restore by an earlier release, which used log positions again.
+
+    A gateway adds the `shard_count` by which it routes, and as `private_revision` the revision of its copy of
+    the policy if that has `default_private`.
+    """
 
     positions: ShardPositions = {}
     restore_time_ms: int = 0
+    shard_count: Annotated[int, gate_field(2, is_ignorable=True)] = 0
+    private_revision: Annotated[int, gate_field(2, is_ignorable=True)] = 0
 
 
 def create_random_id() -> str:

@@ -37,6 +37,19 @@ def delay_parent_scan():
     revived_chunks.scan_parent_ids = scan_slowly
 
 
+def pause_policy_copies():
+    """A gateway offers no copy of the policy while its data directory has a file named `pause-copies`."""
+    from tenbridge.gateway.witnesses import PolicyWitness
+
+    update_copy = PolicyWitness._update_copy
+
+    async def update_unless_paused(self):
+        if not self._file.path.with_name("pause-copies").exists():
+            await update_copy(self)
+
+    PolicyWitness._update_copy = update_unless_paused
+
+
 def retain_readers():
     """Keep every reader alive, as a reference cycle does until it is collected."""
     from tenbridge.storage.document_store import DocumentStore

@@ -78,13 +78,13 @@ class ParentGateway(GatewayProcess):
         AuditCopier(self.audit, self.site, self.tasks)
         start_software_reports(self.site, level_file, self.tasks)
         SiteIdWitness(config.data_directory, self.site, self.tasks)
-        positions = PositionWitness(config.data_directory, self.site, self.tasks)
+        self._policy_witness = PolicyWitness(config.data_directory, self.site, self.tasks)
+        positions = PositionWitness(config.data_directory, self.site, self._policy_witness, self.tasks)
         self._removal_witness = RemovalWitness(
             config.data_directory, self.site, lambda: level_file.level, positions.get_positions, self.tasks
         )
         webhook = WebhookSender(config.webhook, self.site, self.registry, self.tasks)
         WatchPoller(self.network, self.versions, webhook, self.tasks)
-        self._policy_witness = PolicyWitness(config.data_directory, self.site, self.tasks)
 
     async def save_policy_copy(self) -> None:
         await self._policy_witness.save_copy()

@@ -63,6 +63,12 @@ class SiteGeneration:
             logger.warning("this node %s", self.problems[name])
         return False
 
+    def answer_peer(self, name: str, number: int) -> None:
+        """Tell a peer without any generation, such as a replacement that shares no shard with this node."""
+        peer = self._network.get_site(self._network.identity.site).find_peer(name)
+        if peer and not number and any(replica.is_caught_up for replica in self._replicas):
+            peer.notify(ANNOUNCE_RESTORE, self.number)
+
     async def announce_restore(self) -> None:
         """A serving replica must confirm `number`, so that a damaged file stops no other node.
 

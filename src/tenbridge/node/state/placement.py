@@ -8,12 +8,14 @@ import asyncio
 from collections.abc import Iterator
 from pathlib import Path
 
-from tenbridge.config import SiteEntry
+from tenbridge.config import NodeConfig, SiteEntry
 from tenbridge.errors import ConfigurationError
 from tenbridge.protocol.chunk_ids import is_chunk_id
 from tenbridge.protocol.data_loss import READ_NODE_HISTORY
 from tenbridge.protocol.documents import compute_shard
+from tenbridge.protocol.generations import GENERATION_DURATION_MS
 from tenbridge.protocol.method import Empty
+from tenbridge.protocol.placement import SitePlacement
 from tenbridge.replication.host import get_group_directory
 from tenbridge.replication.replica import scan_log_payloads
 from tenbridge.service import FALLBACK_INTERVAL_S, TaskSet
@@ -101,6 +103,18 @@ def _scan_all_ids(data_directory: Path, shard: int) -> Iterator[bytes]:
             command = command.put
         if isinstance(command, PutCommand):
             yield from command.ids
+
+
+def select_min_generation(config: NodeConfig, entry: SiteEntry, placement: SitePlacement, shard: int) -> int:
+    """`replace --accept-data-loss` concerns no shard that has moved to the node since.
+
+    `entry` is the provisioned one. Revisions and generations are both times, and nothing moves during a loss.
+    """
+    replacement_time_ms = config.min_generation * GENERATION_DURATION_MS
+    was_hosted = entry.placement_revision <= replacement_time_ms and any(
+        node.name == config.name for node in entry.get_replica_nodes(shard)
+    )
+    return config.min_generation if was_hosted or placement.revision <= replacement_time_ms else 0
 
 
 class PlacementRecorder:

@@ -242,6 +242,8 @@ class LocalShards:
         self.record: RolloutRecord | None = None
         self.signed_record: Signed | None = None
         self.policy = SitePolicy()
+        # By gateway, the `private_revision` of its last position report.
+        self.private_revisions: dict[str, int] = {}
         self.is_restart_needed = False
         # Called with the shard whenever a replica has applied an entry.
         self.on_applied_entry: Callable[[int], None] = lambda shard: None
@@ -414,6 +416,8 @@ class LocalShards:
         generation, payload = message
         if self.generation.admit_peer(call.caller.name, generation):
             self.host.receive(call.caller.name, payload)
+        else:
+            self.generation.answer_peer(call.caller.name, generation)
 
     def _handle_control_change(self, state: ShardState) -> None:
         self.learn_policy(state.control.access.policy)

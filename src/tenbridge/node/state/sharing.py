@@ -46,6 +46,11 @@ class SharingService:
 
 async def update_sharing_rules(shards: LocalShards, replica: ShardReplica) -> None:
     """Prepare a shard that this node leads for a put or a new access request."""
+    may_share = replica.state.store.loss_generation and not replica.state.control.sharing.default_private
+    if may_share and _lacks_private_default(shards):
+        raise UnavailableError(
+            f"shard={replica.shard} has lost data, and awaits a gateway's policy with default_private=true"
+        )
     if _has_outdated_rules(shards, replica):
         await _commit_rules(shards, replica)
 
@@ -55,6 +60,16 @@ def require_current_rules(shards: LocalShards, replica: ShardReplica) -> None:
         raise UnavailableError(
             f"shard={replica.shard} has not applied policy revision={shards.policy.revision}"
         )
+
+
+def _lacks_private_default(shards: LocalShards) -> bool:
+    """Return whether a gateway's copy has the setting, and is newer than the policy or precedes a closure."""
+    policy = shards.policy
+    closure_revision = policy.closure_revision if policy.closed_reason else 0
+    return not policy.default_private and any(
+        revision > policy.revision or 0 < revision < closure_revision
+        for revision in shards.private_revisions.values()
+    )
 
 
 def _has_outdated_rules(shards: LocalShards, replica: ShardReplica) -> bool:
