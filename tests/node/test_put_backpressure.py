@@ -96,11 +96,12 @@ def test_only_bulk_puts_wait_for_the_backlog_of_another_shard(monkeypatch):
     replica, other_replica = Mock(commit_command=AsyncMock()), Mock()
     replica.terms.is_falling_behind.return_value = False
     other_replica.terms.count_backlog_bytes.return_value = backlog.MAX_NODE_BACKLOG_BYTES
-    shards = Mock(replicas={1: other_replica}, get_replica=lambda _: replica)
+    shards = Mock(replicas={1: other_replica}, get_replica=lambda _: replica, shard_count=1)
     service = document_service.DocumentService(
         Mock(), shards, Mock(), Mock(), Mock(), BackgroundBudget(), Mock()
     )
     service._create_put_command = AsyncMock()
+    monkeypatch.setattr(document_service, "prepare_key", AsyncMock())
     replica.state.store.read_result.return_value = None
 
     async def run_puts():

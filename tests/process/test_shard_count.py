@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from tenbridge.config import GatewayConfig, SiteEntry, encode_config, load_config
 from tenbridge.errors import ConfigurationError, TenbridgeError
 from tenbridge.protocol import documents
+from tenbridge.protocol.write_keys import WriteOrigin
 from tests.process.support import create_cluster, create_network
 from tests.support import wait_until
 
@@ -30,6 +31,10 @@ def test_node_refuses_the_ids_of_another_shard(cluster):
         (documents.DELETE_DOCUMENTS, documents.DeleteRequest(shard, b"2", ["a"])),
         (documents.ADD_TRAINING_PAIRS, documents.AddPairsRequest(shard, b"3", [pair])),
         (documents.ADD_FEEDBACK, documents.FeedbackRequest(shard, b"4", pair, True)),
+        (
+            documents.DELETE_CASES,
+            documents.DeleteCasesRequest(0, b"5", ["a"], [], origin=WriteOrigin(b"", b"", 1)),
+        ),
         (documents.GET_DOCUMENT, documents.GetRequest(shard, "a")),
     ]
 

@@ -1,14 +1,23 @@
 """A 200 means that a write has taken effect, and a cancelled write has none."""
 
+import asyncio
 import hashlib
 import json
 import ssl
+from contextlib import closing
+from functools import partial
 
 import httpx
 import pytest
 
+from tenbridge.config import GatewayConfig
 from tenbridge.errors import ConflictError
+from tenbridge.gateway.writes.bodies import WriteRequest, hash_request
+from tenbridge.gateway.writes.calls import commit_request
+from tenbridge.gateway.writes.legacy_chunks import LegacyChunkCleanup
 from tenbridge.protocol.api import CancellationRequest
+from tests.process.support import create_network
+from tests.records.support import create_legacy_lines
 from tests.support.documents import read_texts
 
 
@@ -29,6 +38,7 @@ def cancel_write(loader, path, body, key):
     ("method", "path", "content"),
     [
         ("POST", "/v1/deletions", {"ids": ["outcome/1"]}),
+        ("POST", "/v1/deletions", {"case_ids": ["outcome"]}),
         ("POST", "/v1/documents", {"id": "outcome/1", "text": "late"}),
         ("POST", "/v1/training-pairs", {"document_id": "outcome/1", "query": "late"}),
         ("PUT", "/v1/documents/outcome%2F1", {"text": "late"}),
@@ -97,3 +107,44 @@ def test_source_that_would_exclude_a_record_from_its_case_is_refused(loader, fie
     (error,) = loader.put_documents([{"id": "outcome#4", "source": "row", **fields}]).errors
     assert "source='row' is reserved" in error.detail
     assert not loader.put_documents([{"id": "outcome/5", "text": "no case", "source": "row"}]).errors
+
+
+@pytest.mark.parametrize(
+    ("path", "content"),
+    [
+        ("/v1/deletions", {"ids": ["outcome/6"]}),
+        ("/v1/deletions", {"case_ids": ["outcome/6"]}),
+        ("/v1/documents", {"id": "outcome/6", "text": "hidden", "private": True}),
+    ],
+    ids=["id", "case", "put"],
+)
+def test_key_of_another_user_is_not_acknowledged_without_effect(cluster, loader, request, path, content):
+    token = cluster.create_client(role="admin").create_token(f"other-{request.node.callspec.id}", "loader")
+    send_request = partial(send_write, cluster, "POST", path, json.dumps(content).encode(), b"1")
+    assert (send_request(), send_request(token.secret)) == (200, 200)
+    loader.put_document("outcome/6", "saved", {"case_id": "outcome/6"}, private=False)
+    assert (send_request(), send_request(token.secret)) == (200, 409)
+    assert read_texts(loader, "outcome/6") == ["saved"]
+
+
+def test_cancelled_write_deletes_no_legacy_chunk(cluster, loader):
+    """The cleanup follows the write's own entry, which the cancellation is too late for."""
+    body = b'{"id": "outcome/7", "text": "shortened"}'
+    cancel_write(loader, "/v1/documents", body, "cleanup")
+    loader.put_documents(create_legacy_lines("outcome/7", "later", 2))
+    write = WriteRequest(
+        body, hash_request(b"cleanup", "POST", "/v1/documents", hashlib.sha256(body).digest())
+    )
+
+    async def delete_chunks():
+        network = create_network(cluster, "site-00-gateway-0", GatewayConfig)
+        site = network.get_site("site-00")
+        cleanup = LegacyChunkCleanup(
+            partial(commit_request, site, timeout_s=30), site.entry.shard_count, write
+        )
+        cleanup.add_records({"outcome/7": 1})
+        with closing(network), pytest.raises(ConflictError, match="cancelled"):
+            await cleanup.delete_chunks()
+
+    asyncio.run(delete_chunks())
+    assert read_texts(loader, "outcome/7#2") == ["later part1"]

@@ -91,7 +91,9 @@ def restore_backup(
         progress = yield from session.fetch_json(call, RestoreProgress)
         file.seek(0)
         pacer = BatchPacer()
-        for frame, cost in _split_frames(file, pacer, _list_final_shards(summary, progress)):
+        for frame, cost in _split_frames(
+            file, pacer, _list_final_shards(summary, progress), summary.shard_count
+        ):
             call = create_write("POST", "/v1/restore", frame, "application/octet-stream")
             start_time = time.monotonic()
             response = yield from session.fetch_json(call, RestoreResponse)
@@ -147,7 +149,7 @@ def _list_final_shards(summary: BackupSummary, progress: RestoreProgress) -> lis
 
 
 def _split_frames(
-    file: BinaryIO, pacer: BatchPacer, final_shards: Container[int]
+    file: BinaryIO, pacer: BatchPacer, final_shards: Container[int], shard_count: int
 ) -> Iterator[tuple[bytes, int]]:
     """Yield each frame to import, and the cost of its documents, which `pacer` limits."""
     for page, frame in backup.read_frames(file):
@@ -166,6 +168,8 @@ def _split_frames(
                 if entries := [
                     entry for entry in entries if entry[0].startswith(backup.RESTORED_STATE_PREFIXES)
                 ]:
-                    yield backup.encode_frame(replace(page, content=replace(content, entries=entries))), 0
+                    # The frames of earlier releases do not name their shard count.
+                    part = replace(content, entries=entries, shard_count=shard_count)
+                    yield backup.encode_frame(replace(page, content=part)), 0
             case ShardEntries():
                 yield frame, 0

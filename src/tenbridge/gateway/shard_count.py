@@ -38,7 +38,7 @@ class ShardCountGuard:
 
     async def _read_shard_count(self, peer: Peer, checked_connections: list[object]) -> None:
         """A node's count changes only with a restart, so one call per connection suffices."""
-        if (connections := list(peer.list_connections())) == checked_connections:
+        if (connections := list(peer.list_connections())) and connections == checked_connections:
             return
         self._shard_counts.pop(peer, None)
         reply = await peer.call(READ_PLACEMENT, _UNKNOWN_REVISION, CALL_TIMEOUT_S)

@@ -5,6 +5,7 @@ from msgspec import Struct
 from tenbridge.protocol.admin_api import PolicyChange, PolicyResponse
 from tenbridge.protocol.method import Caller, Empty, Method
 from tenbridge.protocol.policy import StoredToken
+from tenbridge.protocol.write_keys import OptionalOrigin
 
 
 class PolicyUpdate(Struct, frozen=True, tag="policy"):
@@ -33,6 +34,7 @@ class AdminRequest(Struct, frozen=True):
 
     key: bytes
     action: AdminAction
+    origin: OptionalOrigin = None
 
 
 class AdminOutcome(Struct, frozen=True):

@@ -16,7 +16,7 @@ from msgspec import Meta, Struct
 from tenbridge.errors import CorruptionError
 from tenbridge.protocol.api import RequestBody
 from tenbridge.protocol.data_loss import EntryId
-from tenbridge.protocol.feature_levels import FIRST_LEVEL
+from tenbridge.protocol.feature_levels import FIRST_LEVEL, gate_field
 from tenbridge.protocol.method import Caller, Empty, Method
 from tenbridge.protocol.versions import Reservation, Signed
 
@@ -64,6 +64,8 @@ class ShardEntries(Struct, frozen=True, tag=True, omit_defaults=True):
     section: Section
     entries: Annotated[list[tuple[bytes, bytes]], Meta(max_length=MAX_PAGE_ENTRIES)]
     feature_level: int = FIRST_LEVEL
+    # That of the backup, or 0 if the frame does not name it.
+    shard_count: Annotated[int, gate_field(2, is_ignorable=True)] = 0
 
 
 class ModelPart(Struct, frozen=True, tag=True):

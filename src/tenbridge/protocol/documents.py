@@ -12,6 +12,7 @@ from msgspec import Struct, msgpack
 
 from tenbridge.protocol.chunk_ids import get_record_id
 from tenbridge.protocol.method import Caller, Empty, Method
+from tenbridge.protocol.write_keys import OptionalOrigin
 
 
 def compute_shard(document_id: str, shard_count: int) -> int:
@@ -81,6 +82,7 @@ class PutRequest(Struct, frozen=True):
     documents: list[Document]
     if_exists: dict[str, bool | int] = {}
     cancellation_key: bytes | None = None
+    origin: OptionalOrigin = None
 
 
 class PutReply(Struct, frozen=True):
@@ -99,6 +101,7 @@ class DeleteRequest(Struct, frozen=True):
     key: bytes
     ids: list[str]
     cancellation_key: bytes | None = None
+    origin: OptionalOrigin = None
 
 
 class DeleteReply(Struct, frozen=True):
@@ -123,6 +126,7 @@ class LegacyDeletionRequest(Struct, frozen=True):
     key: bytes
     chunk_counts: dict[str, int]
     except_ids: list[str]
+    origin: OptionalOrigin = None
 
 
 class DeleteCasesRequest(Struct, frozen=True):
@@ -136,6 +140,7 @@ class DeleteCasesRequest(Struct, frozen=True):
     case_ids: list[str]
     except_id_slices: list[bytes]
     dry_run: bool = False
+    origin: OptionalOrigin = None
 
 
 class CaseListRequest(Struct, frozen=True):
@@ -164,6 +169,7 @@ class AddPairsRequest(Struct, frozen=True):
     shard: int
     key: bytes
     pairs: list[TrainingPair]
+    origin: OptionalOrigin = None
 
 
 class AddPairsReply(Struct, frozen=True):
@@ -177,6 +183,7 @@ class FeedbackRequest(Struct, frozen=True):
     key: bytes
     pair: TrainingPair
     is_relevant: bool
+    origin: OptionalOrigin = None
 
 
 class GetRequest(Struct, frozen=True):

@@ -144,6 +144,15 @@ class ResizeRequest(Struct, frozen=True, forbid_unknown_fields=True):
     spare_count: Annotated[int, Meta(ge=0)] = 0
 
 
+class KeyedResize(Struct, frozen=True):
+    """Only the first request with a `key` can change the placement."""
+
+    since_level = 2
+
+    key: bytes
+    resize: ResizeRequest
+
+
 class ReplicaMove(Struct, frozen=True):
     """A replica of `shard` that `node` is to take over."""
 
@@ -174,3 +183,4 @@ READ_PLACEMENT_REPORT = Method("read_placement_report", Empty, PlacementReport, 
 CONFIRM_REMOVAL = Method("confirm_removal", int, Empty, Caller.OWN_NODE)
 # Served by the leader of shard 0. Returns the placement that holds the request.
 RESIZE_SITE = Method("resize_site", ResizeRequest, SitePlacement, Caller.OWN_GATEWAY)
+RESIZE_SITE_ONCE = Method("resize_site_once", KeyedResize, SitePlacement, Caller.OWN_GATEWAY, since_level=2)

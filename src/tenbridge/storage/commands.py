@@ -24,6 +24,9 @@ from tenbridge.protocol.versions import (
 )
 from tenbridge.protocol.watches import LaneUpdate, StoredWatch, WatchDeletionRequest
 
+# Another user's repetition of the command's key is answered as if the key had expired.
+_UserDigest = Annotated[bytes, gate_field(2)]
+
 
 class BaseCommand(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
     """A replica that ignored a surplus field would apply the entry differently from its peers."""
@@ -61,6 +64,7 @@ class PutRecordsCommand(PutKeepingFlagsCommand, tag=61):
 
     cancellation_key: bytes | None = None
     time_ms: int = 0
+    user_digest: _UserDigest = b""
 
 
 class StoreFeaturesCommand(BaseCommand, tag=17):
@@ -80,6 +84,7 @@ class DeleteRecordsCommand(DeleteCommand, tag=62):
     """Also deletes the further chunks of `ids`. Deletes nothing once `cancellation_key` is applied."""
 
     cancellation_key: bytes | None = None
+    user_digest: _UserDigest = b""
 
 
 class LinkChunksCommand(BaseCommand, tag=64):
@@ -120,6 +125,7 @@ class AddPairsCommand(BaseCommand, tag=3):
     key: bytes
     pairs: list[TrainingPair]
     is_relevant: bool = True
+    user_digest: _UserDigest = b""
 
 
 class AdvanceKeyEpochCommand(BaseCommand, tag=4):
@@ -130,6 +136,16 @@ class AdvanceKeyEpochCommand(BaseCommand, tag=4):
 
     epoch: int
     keeps_keys: bool = False
+
+
+class AdvanceKeyClockCommand(BaseCommand, tag=140):
+    """Moves from `base_epoch` to `epoch`, and expires the keys of all epochs before `min_epoch`."""
+
+    since_level = 2
+
+    base_epoch: int
+    epoch: int
+    min_epoch: int
 
 
 class FenceCommand(BaseCommand, tag=5):
@@ -179,6 +195,8 @@ class DeleteRowsCommand(BaseCommand, tag=15):
 class DeleteRecordRowsCommand(DeleteRowsCommand, tag=63):
     """Deletes the whole record of each document, and takes no legacy row's own case for a case."""
 
+    user_digest: _UserDigest = b""
+
 
 class SetPolicyCommand(BaseCommand, tag=20):
     """Only in logs of earlier releases."""
@@ -203,6 +221,7 @@ class AdminCommand(BaseCommand, tag=23):
 
     key: bytes
     action: AdminAction
+    user_digest: _UserDigest = b""
 
 
 class CloseSiteCommand(BaseCommand, tag=24):
@@ -260,7 +279,7 @@ class EraseReferencesCommand(BaseCommand, tag=44):
 
 
 class RestoreKeysCommand(BaseCommand, tag=45):
-    """Only in old logs. Marks a backup's idempotency keys as applied."""
+    """Marks keys as applied, without a result. A write with one succeeds only if it would change nothing."""
 
     keys: list[bytes]
 
@@ -419,6 +438,7 @@ Command = (
     | DeleteRowsCommand
     | AddPairsCommand
     | AdvanceKeyEpochCommand
+    | AdvanceKeyClockCommand
     | FenceCommand
     | AdoptRecordCommand
     | ReserveCommand

@@ -67,6 +67,9 @@ _TOMBSTONE = b"u"  # digest of an id that a delete has named, known or not -> se
 _PRIVATE_ROWS = b"v"  # first row of a put -> its private rows
 _DEAD_ROWS = b"x"  # log index -> rows that the entry removed
 
+# From feature level 2 on, a result may have this item before that of its epoch.
+_USER_ITEM = -1
+
 # More rows than a shard can assign in the duration of one generation number. Revisions stay below 2**53.
 _REVISIONS_PER_GENERATION = 100_000
 
@@ -549,19 +552,36 @@ class DocumentStore:
 
     def read_result(self, key_epoch: int, key: bytes) -> list[Any] | None:
         """Return `[result, epoch of the write]` if `key` was applied. `key_epoch` is the current epoch."""
-        stored_epoch = self._result_epoch or key_epoch
-        for epoch in (stored_epoch, stored_epoch - 1):
-            # Bloom filters answer nearly all of these, sooner than the GIL would return after a release.
-            if value := self._database.get(_RESULT + _pack_number(epoch) + key):
-                if isinstance(result := msgspec.msgpack.decode(value), dict):
-                    write_epoch, result = result.popitem()
-                    return [result, write_epoch]
-                return [result, epoch]
-        return None
+        if not (entry := self._read_result_entry(key_epoch, key)):
+            return None
+        write_epoch, result = entry.popitem()
+        return [result, write_epoch]
 
-    def write_result(self, key_epoch: int, key: bytes, result: object) -> None:
+    def read_user_digest(self, key_epoch: int, key: bytes) -> bytes:
+        """Return the digest of the user who has applied `key`, which is empty if it is unknown."""
+        return cast(bytes, self._read_result_entry(key_epoch, key).get(_USER_ITEM, b""))
+
+    def list_key_suffixes(self, key_epoch: int, prefix: bytes) -> list[bytes]:
+        """Return the remainders of the applied keys that start with `prefix`."""
+        prefixes = [each + prefix for each in self._list_result_prefixes(key_epoch).values()]
+        return [suffix for each in prefixes for suffix, _ in self.scan_items(each)]
+
+    def _list_result_prefixes(self, key_epoch: int) -> dict[int, bytes]:
         stored_epoch = self._result_epoch or key_epoch
-        self._batch.put(_RESULT + _pack_number(stored_epoch) + key, _encode({key_epoch: result}))
+        return {epoch: _RESULT + _pack_number(epoch) for epoch in (stored_epoch, stored_epoch - 1)}
+
+    def _read_result_entry(self, key_epoch: int, key: bytes) -> dict[int, Any]:
+        for epoch, prefix in self._list_result_prefixes(key_epoch).items():
+            # Bloom filters answer nearly all of these, sooner than the GIL would return after a release.
+            if value := self._database.get(prefix + key):
+                entry = msgspec.msgpack.decode(value)
+                return entry if isinstance(entry, dict) else {epoch: entry}
+        return {}
+
+    def write_result(self, key_epoch: int, key: bytes, result: object, user_digest: bytes = b"") -> None:
+        stored_epoch = self._result_epoch or key_epoch
+        entry = {_USER_ITEM: user_digest, key_epoch: result} if user_digest else {key_epoch: result}
+        self._batch.put(_RESULT + _pack_number(stored_epoch) + key, _encode(entry))
 
     def keep_results(self, key_epoch: int) -> None:
         """Store all later results under the ending `key_epoch` too, so that two lookups find any key."""

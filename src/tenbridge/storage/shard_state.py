@@ -11,6 +11,7 @@ from typing import Any, cast
 import msgspec
 from msgspec.structs import replace
 
+from tenbridge.clock import read_clock
 from tenbridge.errors import (
     ConflictError,
     CorruptionError,
@@ -39,6 +40,7 @@ from tenbridge.storage.commands import (
     AdminCommand,
     AdoptRecordCommand,
     AdoptSharingRulesCommand,
+    AdvanceKeyClockCommand,
     AdvanceKeyEpochCommand,
     ChangeRecoveryCommand,
     CloseSiteCommand,
@@ -97,6 +99,7 @@ logger = logging.getLogger(__name__)
 _MANIFEST = b"M"  # version -> signed manifest
 # Replaces the result of a key from a backup, whose row numbers are those of another history.
 _RESTORED_RESULT = "restored"
+_MIN_KEY_EPOCH = "min_key_epoch"
 
 KeyedCommand = PutCommand | DeleteCommand | DeleteRowsCommand | AddPairsCommand
 _RecordsCommand = PutRecordsCommand | DeleteRecordsCommand
@@ -106,8 +109,8 @@ _MetadataMatcher = Callable[[Sequence[bytes], ShareFilter], list[bool]]
 def create_expired_key_error() -> ConflictError:
     """Such a request is a late retry, which must not apply, or a new write, which must not be dropped."""
     return ConflictError(
-        "this request was sent with the same Idempotency-Key over an hour ago or before a restore, and "
-        "applying it now could undo later writes; send a new key to apply it again"
+        "this request was sent with the same Idempotency-Key over an hour ago, before a restore or by "
+        "another user, and applying it now could undo later writes; send a new key to apply it again"
     )
 
 
@@ -116,6 +119,11 @@ def create_restored_key_error() -> ConflictError:
         "a restored backup holds this Idempotency-Key, and applying the request now could undo later "
         "writes; send a new key to apply it again"
     )
+
+
+def _get_user_digest(command: KeyedCommand | AdminCommand) -> bytes:
+    """The commands of earlier releases have none."""
+    return getattr(command, "user_digest", b"")
 
 
 class ControlState(msgspec.Struct):
@@ -294,10 +302,25 @@ class ShardState:
         earlier = self.store.read_result(self.control.key_epoch, key)
         return earlier is not None and earlier[0] == _RESTORED_RESULT
 
-    def is_key_expired(self, key: bytes) -> bool:
-        """Return whether `key` was applied before the previous epoch."""
-        earlier = self.store.read_result(self.control.key_epoch, key)
-        return earlier is not None and earlier[1] < self.control.key_epoch - 1
+    def is_key_expired(self, key: bytes, user_digest: bytes = b"") -> bool:
+        """Return whether `key` was applied over an hour ago, or by another user."""
+        if (earlier := self.store.read_result(self.control.key_epoch, key)) is None:
+            return False
+        user_digests = {user_digest, self.store.read_user_digest(self.control.key_epoch, key)} - {b""}
+        return earlier[1] < self._get_min_key_epoch() or len(user_digests) > 1
+
+    @property
+    def has_key_clock(self) -> bool:
+        """Until the first `AdvanceKeyClockCommand`, epochs last an hour, and a key lives for two of them."""
+        return bool(self.store.read_value(_MIN_KEY_EPOCH, int, 0))
+
+    def _get_min_key_epoch(self) -> int:
+        return self.store.read_value(_MIN_KEY_EPOCH, int, 0) or self.control.key_epoch - 1
+
+    def _advance_key_clock(self, epoch: int, min_epoch: int) -> None:
+        self.store.write_value(_MIN_KEY_EPOCH, max(self._get_min_key_epoch(), min_epoch, 1))
+        self.store.keep_results(self.control.key_epoch)
+        self.control.key_epoch, self.key_epoch_start_time = epoch, read_clock()
 
     def _start_generation(self, term: int) -> None:
         """Acknowledged entries may be missing, so the site must close before the shard serves.
@@ -327,6 +350,8 @@ class ShardState:
             self.watches = WatchStore(self.store)
             self.term_history = TermHistory(self.store)
             self.recovery = ShardRecovery(self.store, self.term_history, self.access_requests)
+        # Not replicated: when this process first saw `control.key_epoch`.
+        self.key_epoch_start_time = read_clock()
         self.applied_index, self.applied_term = self.store.applied_index, self.store.applied_term
         self.record = decode_signed(self.control.record, RolloutRecord) if self.control.record else None
         if self.applied_index:
@@ -412,14 +437,15 @@ class ShardState:
             result = msgspec.msgpack.encode(self.control.access.apply_action(command.action))
         else:
             result = self.store.add_pairs(command.pairs, command.is_relevant)
-        self.store.write_result(self.control.key_epoch, command.key, result)
+        self.store.write_result(self.control.key_epoch, command.key, result, _get_user_digest(command))
         return result
 
     def _answer_repetition(self, command: KeyedCommand | AdminCommand, result: Any) -> object:
         """`result` is stored under the command's key. A repetition changes nothing."""
         if result == _RESTORED_RESULT:
             return self._answer_restored_key(command)
-        if self.is_key_expired(command.key) and not self._is_result_current(command, result):
+        is_expired = self.is_key_expired(command.key, _get_user_digest(command))
+        if is_expired and not self._is_result_current(command, result):
             return create_expired_key_error()
         if (
             isinstance(command, PutRecordsCommand)
@@ -517,11 +543,13 @@ class ShardState:
         control = self.control
         match command:
             case AdvanceKeyEpochCommand(epoch, keeps_keys) if epoch == control.key_epoch + 1:
-                control.key_epoch = epoch
+                control.key_epoch, self.key_epoch_start_time = epoch, read_clock()
                 if keeps_keys:
                     self.store.keep_results(epoch - 1)
                 else:
                     self.store.delete_results_before(epoch - 1)
+            case AdvanceKeyClockCommand(base_epoch, epoch, min_epoch) if base_epoch == control.key_epoch:
+                self._advance_key_clock(epoch, min_epoch)
             case SetPlacementCommand(placement, max_revision):
                 if control.placement is None or control.placement.revision <= max_revision:
                     control.placement = placement
@@ -543,7 +571,9 @@ class ShardState:
                 if self.recovery.change_state(command) and action == "discard":
                     # Expire the keys of the discarded writes, so that no retry reports a lost effect.
                     self.store.keep_results(control.key_epoch)
-                    control.key_epoch += 2
+                    control.key_epoch, self.key_epoch_start_time = control.key_epoch + 2, read_clock()
+                    if self.has_key_clock:
+                        self.store.write_value(_MIN_KEY_EPOCH, control.key_epoch)
             case RestorePolicyCommand(copy):
                 control.access.restore_policy(copy)
             case ReinstatePolicyCommand(copy) if copy.is_backup:

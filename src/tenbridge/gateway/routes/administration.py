@@ -10,7 +10,7 @@ from aiohttp import web
 
 from tenbridge.audit.log import AuditRecorder
 from tenbridge.config import GatewayConfig
-from tenbridge.errors import ConflictError, restore_error
+from tenbridge.errors import ConflictError, UnsupportedMethodError, restore_error
 from tenbridge.gateway.authentication import READ_TIMEOUT_S, NamedTokens
 from tenbridge.gateway.search.term_policy import PROPAGATION_DELAY_S
 from tenbridge.gateway.writes.bodies import WriteAdmission, WriteRequest
@@ -35,7 +35,13 @@ from tenbridge.protocol.administration import (
     TokenRevocation,
 )
 from tenbridge.protocol.method import Empty
-from tenbridge.protocol.placement import RESIZE_SITE, ResizeRequest, SitePlacement
+from tenbridge.protocol.placement import (
+    RESIZE_SITE,
+    RESIZE_SITE_ONCE,
+    KeyedResize,
+    ResizeRequest,
+    SitePlacement,
+)
 from tenbridge.protocol.policy import ADOPT_SHARING_RULES, READ_POLICY, ShardPolicy, SitePolicy, StoredToken
 from tenbridge.security.tokens import NAMED_PREFIX, create_secret, hash_token
 from tenbridge.terms.sharing import check_share_filters
@@ -175,11 +181,16 @@ class AdminRoutes:
         )
 
     async def _resize_site(self, request: web.Request) -> web.Response:
-        resize = decode_json((await self._read_write(request)).body, ResizeRequest)
+        write = await self._read_write(request)
+        resize = decode_json(write.body, ResizeRequest)
         await self._record_change("resize", request, is_deferrable=False, change=msgspec.to_builtins(resize))
-        return create_json_response(
-            await commit_request(self._site, 0, RESIZE_SITE, resize, self._commit_timeout_s)
-        )
+        keyed_resize, timeout_s = KeyedResize(write.derive_key(0, 0), resize), self._commit_timeout_s
+        try:
+            placement = await commit_request(self._site, 0, RESIZE_SITE_ONCE, keyed_resize, timeout_s)
+        except UnsupportedMethodError:
+            # A node of feature level 1 has answered.
+            placement = await commit_request(self._site, 0, RESIZE_SITE, resize, timeout_s)
+        return create_json_response(placement)
 
     async def _list_tokens(self, request: web.Request) -> web.Response:
         tokens, now = await self._tokens.read_tokens(), self._tokens.clock.read_latest_time()
@@ -230,7 +241,9 @@ class AdminRoutes:
             return write
 
     async def _commit_action(self, write: WriteRequest, action: AdminAction) -> AdminOutcome:
-        request = AdminRequest(write.derive_key(0, 0), action)
+        request = AdminRequest(
+            write.derive_key(0, 0), action, write.create_origin(self._site.entry.shard_count)
+        )
         outcome = await commit_request(self._site, 0, COMMIT_ADMIN_ACTION, request, self._commit_timeout_s)
         if outcome.refusal is not None:
             raise restore_error(*outcome.refusal, {})

@@ -104,7 +104,12 @@ class BackupRoutes:
             cursor, export=export, section_index=section_index, start_key=reply.next_key or b""
         )
         return ShardEntries(
-            cursor.shard, export.time, section, reply.entries, export.feature_level
+            cursor.shard,
+            export.time,
+            section,
+            reply.entries,
+            export.feature_level,
+            self._site.entry.shard_count,
         ), following
 
     async def _open_export(self, cursor: BackupCursor) -> ExportHandle:

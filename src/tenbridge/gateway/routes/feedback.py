@@ -51,7 +51,11 @@ class FeedbackRoute:
         )
         shard = compute_shard(body.id, self._site.entry.shard_count)
         feedback = FeedbackRequest(
-            shard, write.derive_key(shard, 0), TrainingPair(body.query, body.id), body.relevant
+            shard,
+            write.derive_key(shard, 0),
+            TrainingPair(body.query, body.id),
+            body.relevant,
+            write.create_origin(self._site.entry.shard_count),
         )
         if (await commit_request(self._site, shard, ADD_FEEDBACK, feedback, CALL_TIMEOUT_S)).unknown_indexes:
             raise NotFoundError(

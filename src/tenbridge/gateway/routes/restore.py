@@ -20,7 +20,7 @@ from tenbridge.gateway.routes.backup import BINARY_MEDIA_TYPE
 from tenbridge.gateway.writes.bodies import MAX_SMALL_BODY_BYTES, Budget, WriteAdmission
 from tenbridge.gateway.writes.pipeline import Chunk, ItemT, WritePipeline
 from tenbridge.gateway.writes.restore_plan import ShardActions, check_action_result, plan_finish, plan_start
-from tenbridge.gateway.writes.writer import BULK_WRITE_TIMEOUT_S, MAX_CHUNKS_IN_FLIGHT
+from tenbridge.gateway.writes.writer import BULK_WRITE_TIMEOUT_S
 from tenbridge.protocol import backup
 from tenbridge.protocol.backup import Page, ShardEntries, SiteHeader
 from tenbridge.protocol.data_loss import PolicyCopy
@@ -41,6 +41,7 @@ from tenbridge.protocol.restore import (
     RestoreResponse,
     ShardReport,
 )
+from tenbridge.protocol.write_keys import FORMER_SHARDS_KEY, MAX_CHUNKS_IN_FLIGHT, list_overlapping_shards
 from tenbridge.storage.document_store import parse_idempotency_key
 from tenbridge.storage.shard_state import ControlState
 from tenbridge.storage.watches import select_watch_entries
@@ -221,19 +222,23 @@ class RestoreRoutes:
         return RestoreResponse(0, 0)
 
     async def _import_keys(self, reference: BackupReference, content: ShardEntries) -> None:
-        """An idempotency key is derived from its shard's number, so it matches only under that number."""
-        if not 0 <= content.shard < self._site.entry.shard_count:
+        """A key is derived from its shard's number. Under another count, a shard must learn that number."""
+        shard_count = self._site.entry.shard_count
+        if not 0 <= content.shard < (former_count := content.shard_count or shard_count):
             return
         keys = [
             parse_idempotency_key(key) for key, _ in content.entries if key.startswith(backup.RESULT_PREFIX)
         ]
         if any(len(key) > MAX_KEY_BYTES for key in keys):
             raise InvalidRequestError(f"an idempotency key in section=state exceeds {MAX_KEY_BYTES} bytes")
-        for start in range(0, len(keys), KEYS_PER_ENTRY):
-            request = ImportRequest(
-                content.shard, reference, idempotency_keys=keys[start : start + KEYS_PER_ENTRY]
-            )
-            await self._site.call_leader(content.shard, IMPORT_ENTRIES, request, BULK_WRITE_TIMEOUT_S)
+        if keys and former_count != shard_count:
+            keys += [FORMER_SHARDS_KEY, FORMER_SHARDS_KEY + b"%d" % content.shard]
+        for shard in list_overlapping_shards(content.shard, former_count, shard_count):
+            for start in range(0, len(keys), KEYS_PER_ENTRY):
+                request = ImportRequest(
+                    shard, reference, idempotency_keys=keys[start : start + KEYS_PER_ENTRY]
+                )
+                await self._site.call_leader(shard, IMPORT_ENTRIES, request, BULK_WRITE_TIMEOUT_S)
 
     async def _import_watches(self, reference: BackupReference, content: ShardEntries) -> None:
         entries = await asyncio.to_thread(select_watch_entries, content.entries)

@@ -15,9 +15,11 @@ from tenbridge.errors import OverloadedError
 from tenbridge.gateway.parsing import decode_path_id
 from tenbridge.limits import MAX_BODY_BYTES
 from tenbridge.protocol.api import DOCUMENT_PATH_PREFIX, CancellationRequest
+from tenbridge.protocol.write_keys import KEY_BYTES, WriteOrigin, derive_key
 from tenbridge.web.authorization import confirm_authorization
 from tenbridge.web.bodies import read_body
 from tenbridge.web.half_close import wait_if_half_closed
+from tenbridge.web.routes import get_token
 
 # Small writes have their own budget, so that a delete never queues behind bulk loads.
 MAX_SMALL_BODY_BYTES = 1024 * 1024
@@ -26,7 +28,7 @@ LARGE_BUDGET_BYTES = 4 * MAX_BODY_BYTES
 REQUEST_OVERHEAD_BYTES = 8 * 1024
 MAX_WAITING_REQUESTS = 256
 MAX_WAIT_S = 10.0
-_KEY_BYTES = 16
+_USER_DIGEST_BYTES = 8
 
 
 class Budget(Protocol):
@@ -71,10 +73,16 @@ class WriteRequest:
 
     body: bytes
     digest: bytes
+    user: str = ""
 
     def derive_key(self, shard: int, chunk_number: int) -> bytes:
-        """A repeated request is cut into the same chunks, so every gateway derives the same keys for it."""
-        return hashlib.sha256(b"%b/%d/%d" % (self.digest, shard, chunk_number)).digest()[:_KEY_BYTES]
+        return derive_key(self.digest, shard, chunk_number)
+
+    def create_origin(self, shard_count: int) -> WriteOrigin:
+        user_digest = hashlib.blake2b(
+            self.user.encode(errors="surrogatepass"), digest_size=_USER_DIGEST_BYTES
+        )
+        return WriteOrigin(self.digest, user_digest.digest(), shard_count)
 
 
 def hash_request(client_key: bytes, method: str, path: str, body_sha256: bytes) -> bytes:
@@ -140,8 +148,9 @@ class WriteAdmission:
             await wait_if_half_closed(request)
             await confirm_authorization(request)
             client_key = request.headers.get("Idempotency-Key", "").encode(errors="surrogateescape")
-            client_key = client_key or secrets.token_bytes(_KEY_BYTES)
-            yield WriteRequest(body, hash_request(client_key, request.method, path, body_hash.digest()))
+            client_key = client_key or secrets.token_bytes(KEY_BYTES)
+            digest = hash_request(client_key, request.method, path, body_hash.digest())
+            yield WriteRequest(body, digest, get_token(request).name)
         finally:
             self._large_budget.release_bytes(large_bytes)
             self._small_budget.release_bytes(small_bytes)

@@ -13,6 +13,7 @@ from typing import Protocol
 import msgspec
 
 from tenbridge.gateway.writes.bodies import WriteRequest
+from tenbridge.gateway.writes.pipeline import gather_calls
 from tenbridge.limits import MAX_LOOKUP_IDS
 from tenbridge.protocol.chunk_ids import get_parent_id
 from tenbridge.protocol.documents import (
@@ -77,7 +78,7 @@ class LegacyChunkCleanup:
 
     async def delete_chunks(self) -> None:
         """A retry gets the same ids from its shards, and so derives the same idempotency keys."""
-        ids = sorted(self._chunk_counts)
+        ids, origin = sorted(self._chunk_counts), self._write.create_origin(self._shard_count)
         for start in range(0, len(ids), MAX_LOOKUP_IDS):
             chunk_counts = {each: self._chunk_counts[each] for each in ids[start : start + MAX_LOOKUP_IDS]}
             except_ids: defaultdict[int, list[str]] = defaultdict(list)
@@ -88,7 +89,7 @@ class LegacyChunkCleanup:
             number = int.from_bytes(hashlib.sha256(msgspec.msgpack.encode(chunk_counts)).digest())
             requests = (
                 LegacyDeletionRequest(
-                    shard, self._write.derive_key(shard, number), chunk_counts, except_ids[shard]
+                    shard, self._write.derive_key(shard, number), chunk_counts, except_ids[shard], origin
                 )
                 for shard in range(self._shard_count)
             )
@@ -106,7 +107,4 @@ class LegacyChunkCleanup:
         await self._call_shards(LINK_CHUNKS, requests)
 
     async def _call_shards(self, method: Method[RequestT, ReplyT], requests: Mapping[int, RequestT]) -> None:
-        calls = (self._call_leader(shard, method, request) for shard, request in requests.items())
-        for result in await asyncio.gather(*calls, return_exceptions=True):
-            if isinstance(result, BaseException):
-                raise result
+        await gather_calls(self._call_leader(shard, method, request) for shard, request in requests.items())

@@ -50,16 +50,17 @@ from tenbridge.protocol.documents import (
     TrainingPair,
     compute_shard,
 )
+from tenbridge.protocol.write_keys import (
+    CANCELLATION_NUMBER,
+    CASE_CHUNK_NUMBER,
+    MAX_CHUNKS_IN_FLIGHT,
+    MAX_DELETE_CHUNKS_IN_FLIGHT,
+)
 from tenbridge.transport.network import SiteClient
 
 WRITE_TIMEOUT_S = 10.0
 BULK_WRITE_TIMEOUT_S = 30.0
-MAX_CHUNKS_IN_FLIGHT = 4
-# A delete waits for a whole lease while a replica is down, so many must wait together.
-MAX_DELETE_CHUNKS_IN_FLIGHT = 64
 MAX_LINE_ERRORS = 100_000
-# No chunk of ids in the same request has these numbers, so their idempotency keys differ.
-CASE_CHUNK_NUMBER, CANCELLATION_NUMBER = -1, -2
 
 
 def _merge_records(puts: Iterable[RecordPut]) -> list[RecordPut]:
@@ -132,7 +133,8 @@ class DocumentWriter:
 
     async def add_training_pairs(self, write: WriteRequest) -> BulkResponse:
         async def send_chunk(chunk: Chunk[TrainingPair]) -> list[LineError]:
-            request = AddPairsRequest(chunk.shard, write.derive_key(chunk.shard, chunk.number), chunk.items)
+            key = write.derive_key(chunk.shard, chunk.number)
+            request = AddPairsRequest(chunk.shard, key, chunk.items, write.create_origin(self._shard_count))
             reply = await commit_request(
                 self._site, chunk.shard, ADD_TRAINING_PAIRS, request, BULK_WRITE_TIMEOUT_S
             )
@@ -149,7 +151,10 @@ class DocumentWriter:
         cleanup = self._create_cleanup(write)
 
         async def send_entry(shard: int, key: bytes, entry_ids: list[str]) -> None:
-            request = DeleteRequest(shard, key, entry_ids, write.derive_key(shard, CANCELLATION_NUMBER))
+            cancellation_key = write.derive_key(shard, CANCELLATION_NUMBER)
+            request = DeleteRequest(
+                shard, key, entry_ids, cancellation_key, write.create_origin(self._shard_count)
+            )
             reply = await commit_request(self._site, shard, DELETE_DOCUMENTS, request, self._delete_timeout_s)
             cleanup.add_records({entry_ids[index]: 1 for index in reply.linked_indexes})
             for half in _split_entry(key, list(dict.fromkeys(entry_ids))) if reply.needs_split else ():
@@ -166,8 +171,11 @@ class DocumentWriter:
         self, write: WriteRequest, case_ids: list[str], except_ids: Iterable[str], *, dry_run: bool
     ) -> int:
         """Return the number of documents. Those of one case are spread over all shards."""
+        origin = write.create_origin(self._shard_count)
         requests = [
-            DeleteCasesRequest(shard, write.derive_key(shard, CASE_CHUNK_NUMBER), case_ids, [], dry_run)
+            DeleteCasesRequest(
+                shard, write.derive_key(shard, CASE_CHUNK_NUMBER), case_ids, [], dry_run, origin
+            )
             for shard in range(self._shard_count)
         ]
         call_leader = partial(commit_request, self._site, timeout_s=BULK_WRITE_TIMEOUT_S)
@@ -206,8 +214,10 @@ class DocumentWriter:
         A shard applies each key once. In this order, a write that finds its key applied can tell why.
         """
 
+        origin = write.create_origin(self._shard_count)
+
         async def use_key(shard: int, number: int) -> None:
-            request = DeleteRequest(shard, write.derive_key(shard, number), [])
+            request = DeleteRequest(shard, write.derive_key(shard, number), [], origin=origin)
             await commit_request(self._site, shard, DELETE_DOCUMENTS, request, self._delete_timeout_s)
 
         async def cancel_in_shard(shard: int) -> None:
@@ -293,7 +303,11 @@ class DocumentWriter:
         """Return the first revision, if `puts` is one record. Their ids must be distinct."""
         documents = [document for chunks, _ in puts for document in chunks]
         if_exists = {chunks[0].id: condition for chunks, condition in puts if condition is not None}
-        request = PutRequest(shard, key, documents, if_exists, write.derive_key(shard, CANCELLATION_NUMBER))
+        cancellation_key, origin = (
+            write.derive_key(shard, CANCELLATION_NUMBER),
+            write.create_origin(self._shard_count),
+        )
+        request = PutRequest(shard, key, documents, if_exists, cancellation_key, origin)
         await cleanup.link_chunks(documents)
         # Only the shard knows whether a shared put removes chunks, which needs a barrier too.
         commit_timeout_s = timeout_s if any(each.private for each in documents) else WRITE_TIMEOUT_S / 2

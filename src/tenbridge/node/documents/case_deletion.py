@@ -13,6 +13,13 @@ from tenbridge.errors import OverloadedError, VersionNotReadyError
 from tenbridge.limits import MAX_ENTRY_ITEMS
 from tenbridge.node.state.rollout import SiteControl
 from tenbridge.node.state.shards import LocalShards, ShardReplica
+from tenbridge.node.state.write_keys import (
+    derive_cancellation_key,
+    get_user_digest,
+    prepare_key,
+    require_no_cancellation,
+    require_own_shard,
+)
 from tenbridge.protocol.chunk_ids import get_record_id, is_chunk_id
 from tenbridge.protocol.documents import (
     DELETE_CASES,
@@ -23,6 +30,7 @@ from tenbridge.protocol.documents import (
     DeleteCasesRequest,
 )
 from tenbridge.protocol.method import Identity
+from tenbridge.protocol.write_keys import CASE_CHUNK_NUMBER
 from tenbridge.storage.cases import get_document_case_id
 from tenbridge.storage.commands import DeleteRecordRowsCommand
 from tenbridge.storage.document_store import DocumentReader
@@ -66,11 +74,14 @@ class CaseDeletionService:
         return CaseListReply(list(documents.values()), next_row)
 
     async def _delete_cases(self, caller: Identity, request: DeleteCasesRequest) -> int:
+        require_own_shard(self._shards, request.shard, request.origin)
         replica = self._shards.get_replica(request.shard)
         replica.require_leadership()
         await replica.log.confirm_read()
         replica.require_witnessed_entries(caller.name)
-        document_count = 0
+        if not request.dry_run:
+            await prepare_key(replica, request.key, request.origin, [CASE_CHUNK_NUMBER])
+        document_count, user_digest = 0, get_user_digest(replica, request.origin)
         # A late duplicate must not delete what was written after the first request was acknowledged.
         if not replica.state.is_key_applied(request.key):
             # An empty shard learns with its first record whether it has lost documents.
@@ -83,12 +94,14 @@ class CaseDeletionService:
         elif replica.state.is_key_restored(request.key):
             if await _delete_candidates(replica, replace(request, dry_run=True)):
                 raise create_restored_key_error()
-        elif replica.state.is_key_expired(request.key) and await _delete_candidates(
+        elif replica.state.is_key_expired(request.key, user_digest) and await _delete_candidates(
             replica, replace(request, dry_run=True)
         ):
             raise create_expired_key_error()
         if not request.dry_run:
-            await replica.commit_command(DeleteRecordRowsCommand(request.key, []), barrier=True)
+            command = DeleteRecordRowsCommand(request.key, [], user_digest=user_digest)
+            await replica.commit_command(command, barrier=True)
+            require_no_cancellation(replica, derive_cancellation_key(request.shard, request.origin))
         return document_count
 
 

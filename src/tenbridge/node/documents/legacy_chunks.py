@@ -8,6 +8,11 @@ from tenbridge.limits import MAX_ENTRY_ITEMS
 from tenbridge.node.documents.chunk_maintenance import ChunkMaintenance
 from tenbridge.node.documents.lookups import DocumentLookupService
 from tenbridge.node.state.shards import LocalShards, ShardReplica
+from tenbridge.node.state.write_keys import (
+    derive_cancellation_key,
+    require_no_cancellation,
+    require_own_shard,
+)
 from tenbridge.protocol.chunk_ids import CHUNK_SEPARATOR
 from tenbridge.protocol.documents import (
     DELETE_INHERITED_CHUNKS,
@@ -41,9 +46,11 @@ class LegacyChunkService:
 
     async def _delete_chunks(self, caller: Identity, request: LegacyDeletionRequest) -> Empty:
         """The barrier also covers the chunks that an earlier attempt has deleted before it failed."""
+        require_own_shard(self._shards, request.shard, request.origin)
         replica = self._get_leader(caller, request.shard)
         await self._delete_surplus_chunks(replica, request, math.inf)
         await replica.commit_command(DeleteRecordRowsCommand(request.key, []), barrier=True)
+        require_no_cancellation(replica, derive_cancellation_key(request.shard, request.origin))
         return Empty()
 
     async def _delete_inherited_chunks(self, caller: Identity, request: LegacyDeletionRequest) -> Empty:
@@ -61,7 +68,7 @@ class LegacyChunkService:
         ]
         for start in range(0, len(ids), MAX_ENTRY_ITEMS):
             rows = replica.state.store.find_rows(ids[start : start + MAX_ENTRY_ITEMS]).values()
-            await _delete_marked_chunks(replica, request.key, [row for row in rows if row < stop_row])
+            await _delete_marked_chunks(replica, request, [row for row in rows if row < stop_row])
 
     def _get_leader(self, caller: Identity, shard: int) -> ShardReplica:
         replica = self._shards.get_replica(shard)
@@ -75,10 +82,17 @@ def _is_surplus(chunk_id: str, request: LegacyDeletionRequest) -> bool:
     return not 1 < int(digits) <= request.chunk_counts[parent_id]
 
 
-async def _delete_marked_chunks(replica: ShardReplica, request_key: bytes, rows: list[int]) -> None:
-    """The log names rows, so a document that another request puts meanwhile stays."""
+async def _delete_marked_chunks(
+    replica: ShardReplica, request: LegacyDeletionRequest, rows: list[int]
+) -> None:
+    """The log names rows, so a document that another request puts meanwhile stays.
+
+    A command checks one key. The leader checks the other, so that a late duplicate selects no later chunk.
+    """
     documents = await asyncio.to_thread(replica.open_reader().read_documents, rows)
-    if marked_rows := [row for row, document in zip(rows, documents, strict=True) if document.is_chunk]:
+    marked_rows = [row for row, document in zip(rows, documents, strict=True) if document.is_chunk]
+    if marked_rows and not replica.state.is_key_applied(request.key):
+        stop_key = derive_cancellation_key(request.shard, request.origin) or request.key
         await replica.commit_command(
-            DeleteRecordRowsCommand(secrets.token_bytes(16), marked_rows, [], request_key)
+            DeleteRecordRowsCommand(secrets.token_bytes(16), marked_rows, [], stop_key)
         )

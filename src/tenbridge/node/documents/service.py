@@ -14,18 +14,26 @@ import numpy as np
 from msgspec.structs import replace
 
 from tenbridge.background_budget import BackgroundBudget
-from tenbridge.clock import read_clock
 from tenbridge.encoder.base import Encoder
 from tenbridge.encoder.head import Features
 from tenbridge.errors import OverloadedError, UnavailableError, VersionNotReadyError
 from tenbridge.node.documents.shared_jobs import SharedJobs
-from tenbridge.node.documents.write_checks import create_cancellation_error, require_own_ids
 from tenbridge.node.state.backlog import BacklogLimiter
 from tenbridge.node.state.data_loss import DataLossGuard
 from tenbridge.node.state.rollout import SiteControl
 from tenbridge.node.state.shards import LocalShards, ShardReplica
 from tenbridge.node.state.sharing import update_sharing_rules
 from tenbridge.node.state.versions import VersionSlots
+from tenbridge.node.state.write_keys import (
+    IDLE_CLOCK_STEP_EPOCHS,
+    KEY_LIFETIME_S,
+    advance_key_clock,
+    create_cancellation_error,
+    get_user_digest,
+    prepare_key,
+    require_no_cancellation,
+    require_own_shard,
+)
 from tenbridge.protocol.documents import (
     ADD_FEEDBACK,
     ADD_TRAINING_PAIRS,
@@ -42,12 +50,13 @@ from tenbridge.protocol.documents import (
     GetRequest,
     PutReply,
     PutRequest,
+    TrainingPair,
 )
 from tenbridge.protocol.method import Identity
+from tenbridge.protocol.write_keys import MAX_CHUNKS_IN_FLIGHT, MAX_DELETE_CHUNKS_IN_FLIGHT
 from tenbridge.service import TaskSet
 from tenbridge.storage.commands import (
     AddPairsCommand,
-    AdvanceKeyEpochCommand,
     DeleteRecordsCommand,
     PutRecordsCommand,
 )
@@ -56,8 +65,6 @@ from tenbridge.transport.network import Network
 
 T = TypeVar("T")
 
-# A key expires after its own epoch and the next, so after at least this long.
-KEY_EPOCH_S = 3_600.0
 MAX_WAITING_CHARACTERS = 128 * 1024 * 1024
 BACKPRESSURE_DELAY_S = 0.02
 # Below this, a fast encoder finishes sooner than a thread could start.
@@ -116,16 +123,17 @@ class DocumentService:
         self._embedding_jobs = SharedJobs[_Embeddings](ThreadPoolExecutor(EMBEDDING_THREAD_COUNT, "embed"))
         self._waiting_character_count = 0
         self._backlog_limiter = BacklogLimiter(shards, budget)
-        self._epoch_start_times: dict[int, tuple[int, float]] = {}
         network.register(PUT_DOCUMENTS, self._put_documents)
         network.register(DELETE_DOCUMENTS, self._delete_documents)
         network.register(ADD_TRAINING_PAIRS, self._add_pairs)
         network.register(ADD_FEEDBACK, self._add_feedback)
         network.register(GET_DOCUMENT, self._get_document)
-        tasks.run_periodically(self._advance_key_epochs, KEY_EPOCH_S / 60, "expire idempotency keys")
+        tasks.run_periodically(self._advance_key_epochs, KEY_LIFETIME_S / 60, "expire idempotency keys")
 
     async def _put_documents(self, caller: Identity, request: PutRequest) -> PutReply:
-        require_own_ids(self._shards, request.shard, (document.id for document in request.documents))
+        require_own_shard(
+            self._shards, request.shard, request.origin, (each.id for each in request.documents)
+        )
         replica = self._shards.get_replica(request.shard)
         replica.require_leadership()
         # A rolled-back shard must not accept a write before it has detected its loss.
@@ -158,6 +166,7 @@ class DocumentService:
 
     async def _commit_put(self, replica: ShardReplica, request: PutRequest) -> _CommittedPut:
         command = await self._create_put_command(replica, request)
+        await prepare_key(replica, request.key, request.origin, range(MAX_CHUNKS_IN_FLIGHT))
         # A private document may replace a shared one, which must disappear as if it were deleted.
         # An absent flag needs no barrier, because it never hides a shared document.
         return command, await replica.commit_command(command, barrier=bool(command.private_indexes))
@@ -194,6 +203,7 @@ class DocumentService:
             removes_pairs=True,
             cancellation_key=request.cancellation_key,
             time_ms=time.time_ns() // 1_000_000,
+            user_digest=get_user_digest(replica, request.origin),
         )
 
     async def embed_documents(self, replica: ShardReplica, texts: list[str]) -> _Embeddings:
@@ -222,36 +232,37 @@ class DocumentService:
             self._waiting_character_count -= character_count
 
     async def _delete_documents(self, caller: Identity, request: DeleteRequest) -> DeleteReply:
-        require_own_ids(self._shards, request.shard, request.ids)
-        command = DeleteRecordsCommand(
-            request.key, list(map(str.encode, request.ids)), request.cancellation_key
-        )
+        require_own_shard(self._shards, request.shard, request.origin, request.ids)
         replica = self._shards.get_replica(request.shard)
         replica.require_leadership()
         replica.require_witnessed_entries(caller.name)
         replica.require_writable()
         await self._loss_guard.require_record_links(replica, request.ids)
+        await prepare_key(replica, request.key, request.origin, range(MAX_DELETE_CHUNKS_IN_FLIGHT))
+        ids, user_digest = list(map(str.encode, request.ids)), get_user_digest(replica, request.origin)
+        command = DeleteRecordsCommand(request.key, ids, request.cancellation_key, user_digest)
         await replica.commit_command(command, barrier=True)
-        # The result is None whether or not the command has deleted anything.
-        if request.cancellation_key is not None and replica.state.is_key_applied(request.cancellation_key):
-            raise create_cancellation_error()
+        require_no_cancellation(replica, request.cancellation_key)
         effects = read_effects(replica.state.store, replica.state.control.key_epoch, request.key)
         return DeleteReply(effects.linked_indexes, effects.needs_split)
 
     async def _add_pairs(self, caller: Identity, request: AddPairsRequest) -> AddPairsReply:
-        require_own_ids(self._shards, request.shard, (pair.document_id for pair in request.pairs))
-        command = AddPairsCommand(request.key, request.pairs)
-        result = await self._shards.get_replica(request.shard).commit_command(command)
-        return AddPairsReply(_require_result(result))
+        return await self._commit_pairs(request, request.pairs, is_relevant=True)
 
     async def _add_feedback(self, caller: Identity, request: FeedbackRequest) -> AddPairsReply:
-        require_own_ids(self._shards, request.shard, [request.pair.document_id])
-        command = AddPairsCommand(request.key, [request.pair], request.is_relevant)
-        result = await self._shards.get_replica(request.shard).commit_command(command)
-        return AddPairsReply(_require_result(result))
+        return await self._commit_pairs(request, [request.pair], is_relevant=request.is_relevant)
+
+    async def _commit_pairs(
+        self, request: AddPairsRequest | FeedbackRequest, pairs: list[TrainingPair], *, is_relevant: bool
+    ) -> AddPairsReply:
+        require_own_shard(self._shards, request.shard, request.origin, (each.document_id for each in pairs))
+        replica = self._shards.get_replica(request.shard)
+        await prepare_key(replica, request.key, request.origin, range(MAX_CHUNKS_IN_FLIGHT))
+        command = AddPairsCommand(request.key, pairs, is_relevant, get_user_digest(replica, request.origin))
+        return AddPairsReply(_require_result(await replica.commit_command(command)))
 
     async def _get_document(self, caller: Identity, request: GetRequest) -> GetReply:
-        require_own_ids(self._shards, request.shard, [request.id])
+        require_own_shard(self._shards, request.shard, None, [request.id])
         replica = self._shards.get_replica(request.shard)
         await replica.log.confirm_read()
         if request.requires_open_site:
@@ -267,11 +278,5 @@ class DocumentService:
         return GetReply(replica.open_reader().read_documents([row])[0], replica.state.store.get_revision(row))
 
     async def _advance_key_epochs(self) -> None:
-        """Epochs are timed from when this process first saw them, so no clock step can shorten one."""
-        for shard, replica in self._shards.replicas.items():
-            epoch = replica.state.control.key_epoch
-            seen_epoch, start_time = self._epoch_start_times.get(shard, (0, 0.0))
-            if epoch != seen_epoch:
-                self._epoch_start_times[shard] = (epoch, read_clock())
-            elif replica.log.is_leader and read_clock() - start_time > KEY_EPOCH_S:
-                await replica.commit_command(AdvanceKeyEpochCommand(epoch + 1, keeps_keys=True))
+        for replica in self._shards.replicas.values():
+            await advance_key_clock(replica, IDLE_CLOCK_STEP_EPOCHS)

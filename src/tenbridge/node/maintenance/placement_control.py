@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from tenbridge.clock import read_clock
 from tenbridge.config import CoordinatorEntry, NodeEntry
-from tenbridge.errors import ConflictError, UnavailableError
+from tenbridge.errors import ConflictError, InvalidRequestError, UnavailableError
 from tenbridge.node.state.shards import LocalShards, ShardReplica
 from tenbridge.placement.following import PlacementFollower
 from tenbridge.placement.planning import assign_targets, plan_step, request_resize
@@ -17,11 +17,13 @@ from tenbridge.protocol.placement import (
     ANNOUNCE_PLACEMENT,
     READ_PLACEMENT_REPORT,
     RESIZE_SITE,
+    RESIZE_SITE_ONCE,
+    KeyedResize,
     ResizeRequest,
     SitePlacement,
 )
 from tenbridge.service import TaskSet
-from tenbridge.storage.commands import SetPlacementCommand
+from tenbridge.storage.commands import RestoreKeysCommand, SetPlacementCommand
 from tenbridge.transport.network import Network
 
 logger = logging.getLogger(__name__)
@@ -44,6 +46,7 @@ class PlacementController:
         # When each silent node first failed to answer this leader.
         self._silence_start_times: dict[str, float] = {}
         network.register(RESIZE_SITE, self._resize_site)
+        network.register(RESIZE_SITE_ONCE, self._resize_site_once)
         if 0 in shards.replicas:
             tasks.run_periodically(self._advance_moves, self._get_interval, "move replicas")
 
@@ -78,11 +81,35 @@ class PlacementController:
                 await self._commit_placement(replica, planned)
 
     async def _resize_site(self, caller: Identity, request: ResizeRequest) -> SitePlacement:
+        return await self._apply_resize(await self._confirm_leader(), request)
+
+    async def _resize_site_once(self, caller: Identity, request: KeyedResize) -> SitePlacement:
+        """The key is stored before any final answer. Until then, a duplicate requests the same placement."""
+        replica = await self._confirm_leader()
+        if replica.state.is_key_applied(request.key):
+            if request_resize(self._site.placement, request.resize) != self._site.placement:
+                raise ConflictError(
+                    "the resize with this Idempotency-Key was refused, cancelled or followed by another; "
+                    "send a new key to apply it now"
+                )
+            return self._site.placement
+        try:
+            placement = await self._apply_resize(replica, request.resize)
+        except (ConflictError, InvalidRequestError):
+            await replica.commit_command(RestoreKeysCommand([request.key]))
+            raise
+        await replica.commit_command(RestoreKeysCommand([request.key]))
+        return placement
+
+    async def _confirm_leader(self) -> ShardReplica:
         replica = self._shards.get_replica(0)
         replica.require_leadership()
         await replica.log.confirm_read()
         if (stored := replica.state.control.placement) is not None:
             self._follower.learn_placement(stored)
+        return replica
+
+    async def _apply_resize(self, replica: ShardReplica, request: ResizeRequest) -> SitePlacement:
         if reason := self._shards.policy.closed_reason:
             raise ConflictError(f"no replicas move until `tenbridge policy reopen`, because {reason}")
         self._check_nodes(request)

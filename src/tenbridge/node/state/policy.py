@@ -18,6 +18,7 @@ from tenbridge.clock import read_clock
 from tenbridge.errors import ConflictError, TenbridgeError, UnavailableError
 from tenbridge.node.state.data_loss import NODE_TIMEOUT_S, is_policy_flushed, require_chunk_links
 from tenbridge.node.state.shards import LocalShards
+from tenbridge.node.state.write_keys import get_user_digest, prepare_key
 from tenbridge.protocol.admin_api import PolicyResponse
 from tenbridge.protocol.administration import (
     COMMIT_ADMIN_ACTION,
@@ -150,8 +151,9 @@ class PolicyService:
             await self._require_finished_imports()
             if (await self._read_state()).policy.closed_reason is not None:
                 await require_chunk_links(self._site)
-        command = AdminCommand(request.key, request.action)
         replica = self._shards.get_replica(0)
+        await prepare_key(replica, request.key, request.origin, [0])
+        command = AdminCommand(request.key, request.action, get_user_digest(replica, request.origin))
         outcome = await replica.commit_command(command, barrier=True)
         if is_reopening:
             # A replica that crashes before its flush reports the closure to `replace`.
