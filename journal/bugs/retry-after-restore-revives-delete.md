@@ -12,7 +12,9 @@
 
 **Cost.** One log entry for 1,024 keys. The SDK of 4c9f90c omits the keys from its restore.
 
-**Still open.** Between the loss and the restore, no node can tell a retry from a new write. Under another shard count the derived keys differ, and a restore cannot derive the new ones.
-That does not rule out a fix, because the retry's gateway could derive the former keys. Every write would have to look them up; this was not attempted.
+**Another shard count.** The derived keys then differ, and a restore cannot derive the new ones. So it gives each new shard the keys of the former shards whose hash range overlaps its own,
+and marker keys with their numbers, which later backups carry on. A leader that finds the marker derives the request's former keys, and treats the write as restored if one is there.
+It tries the first 4 entry numbers of a put and 64 of a deletion, because a gateway sends no later entry before one of those is acknowledged.
+Importing all keys into every shard would need no shard count in the frames, but would multiply them at every restore. The cost is one more lookup per entry, and after such a restore 5 or 65 per former shard.
 
-**Test.** `tests/backup/test_repeated_writes.py`. The expected failure is `test_retry_between_a_loss_and_its_restore_revives_no_delete` in `tests/known_issues/test_restore_order.py`.
+**Tests.** `tests/backup/test_former_keys.py`, and `test_retry_of_a_backed_up_write_changes_nothing` in `tests/backup/test_running_restore.py`.

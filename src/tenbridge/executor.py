@@ -6,6 +6,7 @@ A gateway encodes queries with them too. There, a job's `site` is its user.
 import asyncio
 import heapq
 import itertools
+import logging
 import math
 import threading
 import time
@@ -16,6 +17,8 @@ from typing import Any, Generic, TypeVar
 
 from tenbridge.clock import read_clock
 from tenbridge.errors import DeadlineExceededError, OverloadedError
+
+logger = logging.getLogger(__name__)
 
 ResultT = TypeVar("ResultT")
 
@@ -32,6 +35,7 @@ BACKLOG_FRACTION = 0.25
 # A job of unknown cost that joins its user's others first runs for this long, so a cheap one overtakes them.
 PROBE_TURN_S = 2 * TIME_SLICE_S
 MAX_REMEMBERED_USERS = 1_024
+THREAD_RETRY_DELAY_S = 0.5
 _SMOOTHING = 0.2
 
 
@@ -209,8 +213,21 @@ class ScanExecutor:
         if idle_lock is not None:
             idle_lock.release()
         elif self._unstarted_count:
-            self._unstarted_count -= 1
+            self._start_thread()
+
+    def _start_thread(self) -> None:
+        """A failed start is repeated, because the queued jobs may have no other thread."""
+        self._unstarted_count -= 1
+        try:
             threading.Thread(target=self._run_jobs, name="scan", daemon=True).start()
+        except (RuntimeError, MemoryError) as error:
+            logger.warning("could not start a scan thread: %r", error)
+            self._loop.call_later(THREAD_RETRY_DELAY_S, self._repeat_thread_start)
+
+    def _repeat_thread_start(self) -> None:
+        self._unstarted_count += 1
+        if self._job_count:
+            self._start_thread()
 
     def _get_flow(self, job: Job[Any]) -> _Flow:
         flows, key = self._flows, (job.site, job.user)

@@ -69,6 +69,13 @@ def test_retry_waits_for_retry_after():
     assert isinstance(step, Sleep) and 7 <= step.duration_s < 8
 
 
+def test_retry_after_delays_only_the_server_that_sent_it(start_server, create_client):
+    maintained = start_server((503, b"<html>Maintenance</html>", {"Retry-After": 300}))
+    working = start_server(UNAVAILABLE, UNAVAILABLE, (200, {"acknowledged": 1}))
+    create_client(maintained, working).delete_document("a")
+    assert (len(maintained.requests), len(working.requests)) == (1, 3)
+
+
 def test_long_retry_logs_its_cause_once(caplog):
     session = Session(["https://gateway.example"], "t", 1, 600, 600)
     operation = session.fetch_content(Call("GET", "/v1/status"))

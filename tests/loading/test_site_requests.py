@@ -1,7 +1,10 @@
 """The requests that a site answers for the loader."""
 
 import hashlib
+import os
+import time
 from concurrent.futures import ThreadPoolExecutor
+from unittest.mock import Mock
 
 import pytest
 
@@ -81,6 +84,19 @@ def test_load_cancels_the_requests_of_an_interrupted_load_only(client, load_csv)
     with pytest.raises(ConflictError):
         client._run_operation(client._session.fetch_content(abandoned))
     assert read_texts(client, "abandoned", "running") == [None, "late"]
+
+
+def test_record_of_another_target_is_cancelled_once_and_kept(tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path))
+    own, other, own_client, other_client = PendingWrites("own"), PendingWrites("other"), Mock(), Mock()
+    with pytest.raises(KeyboardInterrupt), own.record_call(create_write("POST", "/v1/documents", b"{}")):
+        raise KeyboardInterrupt
+    (path,) = tmp_path.rglob("*.json")
+    os.utime(path, (time.time() - 86_400,) * 2)
+    for pending_writes, client in [(other, other_client)] * 2 + [(own, own_client)] * 2:
+        pending_writes.cancel_abandoned_writes(client)
+    assert (other_client.cancel_write.call_count, own_client.cancel_write.call_count) == (1, 1)
+    assert list(path.parent.iterdir()) == []
 
 
 def test_put_is_applied_only_if_its_condition_holds(client):

@@ -11,6 +11,7 @@ from tenbridge import AsyncClient
 from tenbridge.errors import ConflictError, InvalidRequestError, LimitExceededError
 from tenbridge.limits import MAX_RECORD_BYTES, MAX_RECORD_CHUNKS, MAX_TEXT_BYTES
 from tenbridge.protocol.api import CancellationRequest
+from tenbridge.protocol.documents import compute_shard
 from tests.process.support import Gateway
 from tests.records.support import create_chunks, find_hit_ids, list_chunk_ids, read_chunks
 from tests.support.commands import run_command
@@ -206,3 +207,13 @@ def test_training_pair_may_name_a_chunk(loader):
     loader.put_document("paired", chunks=["a", "b"])
     pairs = [{"query": "query", "document_id": each} for each in list_chunk_ids("paired", 3)]
     assert [each.id for each in loader.put_training_pairs(pairs).errors] == ["paired#chunk=3"]
+
+
+def test_response_ends_only_between_records(cluster, loader):
+    record_ids = [each for each in map("large-{}".format, range(999)) if compute_shard(each, 64) == 0][:2]
+    loader.put_documents({"id": each, "chunks": ["x" * 200_000] * 7} for each in record_ids)
+    first_ids, second_ids = (list_chunk_ids(each, 7) for each in sorted(record_ids))
+    ids = [each for pair in zip(first_ids, second_ids, strict=True) for each in pair]
+    response = Gateway(cluster).send("POST", "/v1/document-reads", "loader", {"ids": ids}).json()
+    assert ([each["id"] for each in response["documents"]], response["unread_ids"]) == (first_ids, second_ids)
+    loader.delete_documents(record_ids)

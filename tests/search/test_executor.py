@@ -148,3 +148,17 @@ def test_panic_fails_its_job_and_keeps_the_thread():
             assert await submit_steps(scan_executor, call_function(lambda: 7))[1] == 7
 
     asyncio.run(submit_jobs())
+
+
+def test_jobs_run_after_a_thread_could_not_be_started(monkeypatch):
+    def refuse_start(thread):
+        raise RuntimeError("can't start new thread")
+
+    async def submit_jobs():
+        scan_executor = ScanExecutor(1)
+        with monkeypatch.context() as patch:
+            patch.setattr(threading.Thread, "start", refuse_start)
+            futures = [submit_steps(scan_executor, call_function(lambda: 7))[1] for _ in range(2)]
+        assert await asyncio.wait_for(asyncio.gather(*futures), 60) == [7, 7]
+
+    asyncio.run(submit_jobs())

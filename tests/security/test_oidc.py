@@ -309,8 +309,16 @@ def test_gateway_accepts_and_audits_an_oidc_user(issuer, start_cluster):
         load_config(path, GatewayConfig), oidc=issuer.config, record_query_text=True
     )
     path.write_bytes(encode_config(config))
+
+    def send_last_reply(handler):
+        MockIssuer.send_reply(issuer, handler)
+        issuer.status = 503
+
+    issuer.send_reply = send_last_reply
     cluster.restart("site-00-gateway-0")
     state = cluster.state
+    # The gateway needs no request to learn the keys, so an outage from now on refuses no user.
+    wait_until(lambda: issuer.status == 503)
     with Client(state.sites[0].gateway_urls, issuer.issue_token(), state.ca_file) as client:
         request_id = wait_until(lambda: client.search("forged invoice")).request_id
         with pytest.raises(PermissionDeniedError):

@@ -21,6 +21,7 @@ from tenbridge.client import (
     listing,
     load_lookups,
     paging,
+    record_reads,
     upgrades,
     watches,
 )
@@ -59,7 +60,6 @@ from tenbridge.protocol.api import (
     DeletionRequest,
     DeletionResponse,
     DocumentLine,
-    DocumentReadResponse,
     DocumentResponse,
     IdListRequest,
     LineError,
@@ -70,7 +70,6 @@ from tenbridge.protocol.api import (
     SearchRequest,
     SearchResponse,
     StatusResponse,
-    StoredDocument,
     TrainingPairLine,
 )
 from tenbridge.protocol.documents import CaseDocument
@@ -231,19 +230,6 @@ def get_document(session: Session, /, document_id: str) -> Operation[DocumentRes
     """Return a document of the client's own site, or raise NotFoundError."""
     call = Call("GET", _get_document_path(document_id))
     return session.fetch_json(call, DocumentResponse, lambda response: response.id == document_id)
-
-
-def read_documents(session: Session, /, document_ids: Iterable[str]) -> Operation[list[StoredDocument]]:
-    """Return those of the own site's documents that exist, in any order. Retries as long as a write."""
-    check_bulk_arguments(document_ids, MAX_LOOKUP_IDS)
-    remaining_ids = iter(document_ids)
-    documents: list[StoredDocument] = []
-    batch: list[str] = []
-    while batch := [*batch, *islice(remaining_ids, MAX_LOOKUP_IDS - len(batch))]:
-        responses = yield from _send_ids(session, "/v1/document-reads", batch, DocumentReadResponse)
-        documents += [each for response in responses for each in response.documents]
-        batch = [each for response in responses for each in response.unread_ids]
-    return documents
 
 
 def find_chunk_ids(session: Session, /, document_ids: Iterable[str]) -> Operation[list[str]]:
@@ -525,7 +511,7 @@ class Client(SyncDriver):
     put_training_pairs = create_sync_method(put_training_pairs)
     put_document = create_sync_method(put_document)
     get_document = create_sync_method(get_document)
-    read_documents = create_sync_method(read_documents)
+    read_documents = create_sync_method(record_reads.read_documents)
     list_documents = create_sync_method(listing.list_documents)
     iterate_documents = listing.iterate_documents
     find_chunk_ids = create_sync_method(find_chunk_ids)
@@ -578,7 +564,7 @@ class AsyncClient(AsyncDriver):
     put_training_pairs = create_async_method(put_training_pairs)
     put_document = create_async_method(put_document)
     get_document = create_async_method(get_document)
-    read_documents = create_async_method(read_documents)
+    read_documents = create_async_method(record_reads.read_documents)
     list_documents = create_async_method(listing.list_documents)
     iterate_documents = listing.iterate_documents_async
     find_chunk_ids = create_async_method(find_chunk_ids)

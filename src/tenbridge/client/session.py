@@ -240,9 +240,11 @@ class Session:
         start_time = time.monotonic()
         backoff_delays_s = generate_backoff_delays()
         has_warned = False
+        # By server: its last error, and what remains of that error's `Retry-After`.
+        errors: dict[int, TenbridgeError] = {}
+        waits_s: dict[int, float] = {}
         while True:
-            errors = []
-            indexes = self._order.list_indexes(call.is_hedged)
+            indexes = [each for each in self._order.list_indexes(call.is_hedged) if not waits_s.get(each)]
             attempts = [self._send_request(self._urls[index] + call.path, call, decode) for index in indexes]
             results: dict[int, T | TenbridgeError] = {}
             if call.is_hedged and attempts[1:]:
@@ -254,16 +256,19 @@ class Session:
             for offset, attempt in enumerate(attempts):
                 result = results[offset] if offset in results else (yield from attempt)
                 if isinstance(result, TenbridgeError) and _allows_failover(result):
-                    errors.append(result)
+                    errors[indexes[offset]] = result
+                    waits_s[indexes[offset]] = result.fields.get("retry_after_s", 0)
                     continue
                 self._order.record_answer(indexes[offset], indexes[0])
                 if isinstance(result, TenbridgeError):
                     raise result
                 return result
             # A server's own refusal explains more than another server's refused connection.
-            error = min(errors, key=lambda error: (not error.retryable, isinstance(error, UnreachableError)))
-            retry_after_s = max(error.fields.get("retry_after_s", 0) for error in errors)
-            delay_s = retry_after_s + next(backoff_delays_s)
+            error = min(
+                errors.values(), key=lambda each: (not each.retryable, isinstance(each, UnreachableError))
+            )
+            delay_s = min(waits_s.values()) + next(backoff_delays_s)
+            waits_s = {index: max(wait_s - delay_s, 0) for index, wait_s in waits_s.items()}
             # Until a server has been reached, a wrong URL is more likely than an outage worth waiting for.
             uses_write_timeout = call.idempotency_key is not None and self._has_reached_server
             retry_timeout_s = self._write_retry_timeout_s if uses_write_timeout else self.read_retry_timeout_s

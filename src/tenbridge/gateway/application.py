@@ -103,7 +103,7 @@ class GatewayProcess(ABC):
                 config.name, engine, versions, site, self.read_figures, self.render_metrics
             ).list_routes(),
         ]
-        authenticator = GatewayAuthenticator(config, self.named_tokens)
+        authenticator = GatewayAuthenticator(config, self.named_tokens, tasks)
         self.server = HttpsServer(create_application(routes, authenticator, "Tenbridge gateway", audit))
         self.server.load_certificate(config.certificate_file, config.key_file)
         self.reloader.callbacks.append(self._apply_reload)

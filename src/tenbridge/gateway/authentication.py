@@ -86,15 +86,16 @@ class NamedTokens:
 
 
 class GatewayAuthenticator:
-    def __init__(self, config: GatewayConfig, named_tokens: NamedTokens) -> None:
+    def __init__(self, config: GatewayConfig, named_tokens: NamedTokens, tasks: TaskSet) -> None:
         self._bootstrap = TokenVerifier(config.tokens)
         self._named = named_tokens
         self._oidc: Authenticator | None = None
         if config.oidc is not None:
             # Imported here, so that a gateway without OIDC starts faster.
-            from tenbridge.security.oidc import OidcVerifier
+            from tenbridge.security.oidc import PREFETCH_INTERVAL_S, OidcVerifier
 
-            self._oidc = OidcVerifier(config.oidc)
+            self._oidc = verifier = OidcVerifier(config.oidc)
+            tasks.run_periodically(verifier.prefetch_keys, PREFETCH_INTERVAL_S, "fetch OIDC keys")
 
     async def authenticate(self, secret: str, allowed_roles: Collection[str]) -> Principal:
         if secret.startswith(NAMED_PREFIX):

@@ -1,4 +1,4 @@
-"""Records the write requests in flight, so that the next load can cancel those of an interrupted one."""
+"""Records the write requests in flight, so that the next command can cancel those of an interrupted one."""
 
 import fcntl
 import hashlib
@@ -11,13 +11,13 @@ from pathlib import Path
 import msgspec
 
 from tenbridge.client import Client
+from tenbridge.client.abandoned_writes import create_cancellation
 from tenbridge.client.session import Call
 from tenbridge.errors import ConfigurationError
-from tenbridge.limits import MAX_CANCELLED_ITEMS
 from tenbridge.protocol.api import CANCELLABLE_PATHS, CancellationRequest
 
-# The lifetime of an idempotency key.
-_RETENTION_S = 3_600
+# A record whose own target is not used again for this long is removed.
+_RETENTION_S = 30 * 86_400
 
 
 class PendingWrites:
@@ -39,13 +39,7 @@ class PendingWrites:
         if call.path not in CANCELLABLE_PATHS or call.idempotency_key is None or call.body is None:
             yield
             return
-        separator = b"," if call.content_type == Call.content_type else b"\n"
-        # The SDK sends no more items in one request.
-        item_count = min(call.body.count(separator) + 1, MAX_CANCELLED_ITEMS)
-        digest = hashlib.sha256(call.body).hexdigest()
-        cancellation = CancellationRequest(
-            call.idempotency_key, call.path, digest, len(call.body), item_count
-        )
+        cancellation = create_cancellation(call.idempotency_key, call.path, call.body)
         path = self._directory / f"{self._prefix}-{call.idempotency_key}.json"
         with path.open("xb") as file:
             fcntl.flock(file, fcntl.LOCK_EX)
@@ -56,11 +50,18 @@ class PendingWrites:
             path.unlink(missing_ok=True)
 
     def cancel_abandoned_writes(self, client: Client) -> None:
-        """Those of other targets are cancelled too, because other URLs may lead to the same site."""
+        """Those of other targets are cancelled too, because other URLs may lead to the same site.
+
+        Such a record stays for its own target, and a marker file says that this one has cancelled it.
+        """
         for path in self._directory.glob("*.json"):
+            marker_path = path.with_suffix(f".{self._prefix}")
             # The request has succeeded, is still in flight, or was never sent.
             with suppress(FileNotFoundError, BlockingIOError, msgspec.DecodeError), path.open("rb") as file:
                 fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
-                client.cancel_write(msgspec.json.decode(file.read(), type=CancellationRequest))
+                if not marker_path.exists():
+                    client.cancel_write(msgspec.json.decode(file.read(), type=CancellationRequest))
+                    marker_path.touch()
                 if path.name.startswith(self._prefix) or time.time() - path.stat().st_mtime > _RETENTION_S:
-                    path.unlink()
+                    for each in self._directory.glob(f"{path.stem}.*"):
+                        each.unlink(missing_ok=True)

@@ -35,8 +35,9 @@ MAX_KEY_SET_BYTES = 1024 * 1024
 # Keys are fetched again after `KEY_REFRESH_S`, or for an unknown key id, but not more often than this.
 MIN_FETCH_INTERVAL_S = 5.0
 KEY_REFRESH_S = 300.0
-# A busy gateway starts the fetch this much earlier, so that no request waits for it.
+# The fetch starts this much earlier, so that no request waits for it.
 PREFETCH_S = 30.0
+PREFETCH_INTERVAL_S = 1.0
 # While the issuer is unreachable, its last keys stay in use this long.
 MAX_KEY_AGE_S = 3_600.0
 MAX_CACHED_TOKENS = 4_096
@@ -86,6 +87,11 @@ class OidcVerifier:
             self._verified[secret] = token
         role = next((role for role in token.roles if role in allowed_roles), token.roles[0])
         return _OidcPrincipal(name=token.name, role=role, roles=token.roles)
+
+    async def prefetch_keys(self) -> None:
+        """Call it every `PREFETCH_INTERVAL_S`, so that an idle process has keys and detects outages."""
+        if read_clock() - self._key_time > KEY_REFRESH_S - PREFETCH_S:
+            await self._start_fetch()
 
     async def _refresh_keys(self) -> None:
         """Keys older than `KEY_REFRESH_S` are used only after a recent fetch has failed."""

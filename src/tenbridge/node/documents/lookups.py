@@ -10,6 +10,7 @@ from weakref import WeakKeyDictionary
 
 from tenbridge.limits import MAX_ENTRY_BYTES
 from tenbridge.node.state.shards import LocalShards
+from tenbridge.protocol.chunk_ids import get_record_id
 from tenbridge.protocol.documents import (
     FIND_CHUNK_IDS,
     FIND_PADDED_IDS,
@@ -54,7 +55,7 @@ class DocumentLookupService:
 
     async def _read_documents(self, caller: Identity, request: LookupRequest) -> ReadReply:
         store = await self._get_current_store(request.shard)
-        rows = store.find_rows(request.ids)
+        rows = store.find_rows(sorted(request.ids, key=get_record_id))
         revisions = list(map(store.get_revision, rows.values()))
         documents = await asyncio.wrap_future(
             self._executor.submit(_read_first_documents, store.open_reader(), list(rows.values()))
@@ -73,12 +74,16 @@ class DocumentLookupService:
 
 
 def _read_first_documents(reader: DocumentReader, rows: list[int]) -> list[Document]:
+    """Stop only between two records, because the rest is read from a later state of the shard."""
     documents: list[Document] = []
     byte_count = 0
     for start in range(0, len(rows), _ROWS_PER_READ):
         for record in reader.read_records(rows[start : start + _ROWS_PER_READ]):
-            documents.append(decode_document(record))
-            byte_count += len(record)
-            if byte_count >= MAX_ENTRY_BYTES:
+            document = decode_document(record)
+            if byte_count >= MAX_ENTRY_BYTES and get_record_id(document.id) != get_record_id(
+                documents[-1].id
+            ):
                 return documents
+            documents.append(document)
+            byte_count += len(record)
     return documents

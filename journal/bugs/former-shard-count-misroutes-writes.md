@@ -1,0 +1,12 @@
+# A gateway with the former shard count acknowledged writes without effect
+
+**Found by** testers. After a restore from 2 into 4 shards, a gateway that had kept running acknowledged deletes and private flags in the wrong shards. It also listed and backed up only half of the documents, and reported `healthy`.
+
+**Cause.** Only data directories were compared with the shard count.
+
+**Fix.** A node refuses ids of another shard, and any write that names another count. A gateway asks each node for its count once per connection, and exits if a majority has another.
+Exiting covers every route, and a service manager restarts it with the edited entry. One node with a wrong entry stops no gateway.
+
+**Cost.** One checksum per written id at the leader.
+
+**Tests.** `tests/process/test_shard_count.py`.
