@@ -19,9 +19,9 @@ def disable_deduplication():
 
 def shorten_key_epochs():
     """Idempotency keys expire within a second."""
-    from tenbridge.node.documents import service
+    from tenbridge.node.state import write_keys
 
-    service.KEY_EPOCH_S = 0.3
+    write_keys.KEY_LIFETIME_S = 0.3
 
 
 def delay_parent_scan():
