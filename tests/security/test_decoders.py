@@ -12,6 +12,7 @@ from hypothesis import strategies as st
 from msgspec import inspect
 
 from tenbridge.errors import CorruptionError, FeatureLevelError, TenbridgeError
+from tenbridge.protocol.audit_copies import FILE_ID_PATTERN
 from tenbridge.protocol.method import Caller
 from tenbridge.protocol.search import SEARCH_SITE, QueryBatch, SearchOptions, SiteRequest
 from tenbridge.replication.messages import Message, decode_messages
@@ -58,6 +59,8 @@ def create_value(generator, info):
             return generator.choice(list(info.cls))
         case inspect.LiteralType():
             return generator.choice(info.values)
+        case inspect.StrType() if FILE_ID_PATTERN in (info.pattern or ""):
+            return generator.choice([f"{0:016}-{0:016}", "../file"])
     choices = {
         inspect.IntType: [0, 1, 2, 1, -1, 2**63 - 1],
         inspect.FloatType: [0.0, 1.5, float("nan"), float("inf")],

@@ -313,7 +313,8 @@ def test_commands(cluster, admin):
     starts = run_command("audit", "export", "--kind", "start", *options).stdout.splitlines()
     assert len({json.loads(line)["process"] for line in starts}) == 6
 
-    assert len(run_json_command("audit", "verify", cluster.directory)) == 12
+    logs = run_json_command("audit", "verify", cluster.directory)
+    assert len([name for name in logs if Path(name).parent.name != "recovered"]) == 12
     (summary,) = run_json_command("audit", "verify", data_directory).values()
     run_command("audit", "verify", data_directory, "--head", summary["head"])
     assert (
