@@ -6,9 +6,11 @@
 
 **Cause.** Every route that visits all shards counts them by the gateway's own entry.
 
-**Fix.** The position report names the gateway's count. A node with another count then answers every call of that gateway with 503 and the remedy.
-A check per method was rejected, because the next such route would lack it. Stopping the gateway was rejected, because one misconfigured node could stop them all.
+**Fix.** Such a gateway stops once a majority of the nodes report another count. That takes up to a second, in which a backup could still start.
+So the gateway's position report names its count, and a node refuses a report with another. Without a report, no export or restore begins.
 
-**Cost.** That gateway's searches fail too. **Left:** a listing can precede the first report after a node's start, by up to 0.25 s. A backup or write cannot.
+A first version made the nodes refuse every call of that gateway. It was removed, because it duplicated the stop, and refused the call that leads to it.
 
-**Test.** `test_gateway_with_another_shard_count_serves_no_backup_or_listing` in `tests/backup/test_running_gateway.py`.
+**Cost.** None.
+
+**Test.** `test_gateway_with_another_shard_count_serves_no_backup` in `tests/backup/test_running_gateway.py`.

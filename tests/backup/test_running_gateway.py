@@ -33,7 +33,7 @@ def test_put_waits_for_the_default_private_that_the_backup_lacks(start_cluster, 
     assert read_state(loader, ["new"]) == {"new": ("text", True)}
 
 
-def test_gateway_with_another_shard_count_serves_no_backup_or_listing(start_cluster, tmp_path):
+def test_gateway_with_another_shard_count_serves_no_backup(start_cluster, tmp_path):
     cluster = start_cluster(settings=SETTINGS, shards=1, **SINGLE_NODE)
     cluster.wipe(NODE)
     entry_file = Path(cluster.get_process(NODE).kit_directory, "entry.toml")
@@ -41,10 +41,6 @@ def test_gateway_with_another_shard_count_serves_no_backup_or_listing(start_clus
     nodes = (replace(entry.nodes[0], shards=(0, 1)),)
     entry_file.write_bytes(encode_config(replace(entry, shard_count=2, nodes=nodes)))
     cluster.restart(NODE)
-    wait_until(lambda: "has shard_count=1" in cluster.read_log(GATEWAY))
-    admin, loader = (cluster.create_client(role=role, read_retry_timeout_s=0) for role in ("admin", "loader"))
-    with pytest.raises(TenbridgeError, match="restart the gateway"):
-        list(loader.list_documents())
-    with pytest.raises(TenbridgeError, match="restart the gateway"):
-        admin.create_backup(tmp_path / "backup")
-    assert not admin.get_status().healthy
+    with pytest.raises(TenbridgeError):
+        cluster.create_client(role="admin", read_retry_timeout_s=0).create_backup(tmp_path / "backup")
+    wait_until(lambda: GATEWAY not in cluster.list_running())

@@ -35,7 +35,6 @@ class Network:
         self.consortium = consortium
         self.flusher = Flusher()
         self._dispatcher = Dispatcher(self.identity, self.flusher)
-        self.caller_refusals = self._dispatcher.caller_refusals
         self._server: asyncio.AbstractServer | None = None
         self._peers: dict[str, Peer] = {}
         self._sites: dict[str, SiteClient] = {}

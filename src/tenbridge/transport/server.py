@@ -6,7 +6,7 @@ import ssl
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import partial
-from typing import Any, NamedTuple
+from typing import Any
 
 from tenbridge.clock import read_clock
 from tenbridge.errors import (
@@ -115,13 +115,6 @@ class IncomingCall:
 CallHandler = Callable[[IncomingCall, Any], None]
 
 
-class CallerRefusal(NamedTuple):
-    """Why a caller gets UnavailableError for every method but one."""
-
-    detail: str
-    permitted_code: int
-
-
 class Dispatcher:
     """The methods that one process serves."""
 
@@ -130,7 +123,6 @@ class Dispatcher:
         self.identity = identity
         self.handlers: dict[int, tuple[Method[Any, Any], CallHandler]] = {}
         self.drop_handlers: dict[int, CallHandler] = {}
-        self.caller_refusals: dict[Identity, CallerRefusal] = {}
         self.connections: set[ServerConnection] = set()
         self.on_sender_clock: Callable[[str, float], None] | None = None
 
@@ -225,9 +217,6 @@ class ServerConnection(Connection):
             if self.is_congested or len(self.calls) > MAX_CALLS_PER_CONNECTION:
                 self._report_dropped_call(call, method_code, body)
                 raise OverloadedError(f"the connection has call_count={len(self.calls)} or unread replies")
-            refusals = self._dispatcher.caller_refusals
-            if refusals and (refusal := refusals.get(self.caller)) and method_code != refusal.permitted_code:
-                raise UnavailableError(refusal.detail)
             request = method.decode_request(body)
         except TenbridgeError as error:
             call.fail(error)

@@ -26,7 +26,6 @@ from tenbridge.protocol.generations import get_generation
 from tenbridge.protocol.method import Empty, Identity
 from tenbridge.service import FALLBACK_INTERVAL_S, TaskSet
 from tenbridge.transport.network import IncomingCall, Network, Peer
-from tenbridge.transport.server import CallerRefusal
 
 logger = logging.getLogger(__name__)
 
@@ -40,7 +39,6 @@ _NO_ENTRY = EntryId(0, 0)
 
 class PositionService:
     def __init__(self, network: Network, shards: LocalShards, tasks: TaskSet) -> None:
-        self._network = network
         self._shards = shards
         self._check_event = asyncio.Event()
         # In the order of their due times, which come first.
@@ -80,7 +78,11 @@ class PositionService:
 
     def _receive_report(self, call: IncomingCall, report: PositionReport) -> None:
         """Only an entry of a shard that this node leads ends the wait early, so each write costs one call."""
-        self._check_shard_count(call.caller, report.shard_count)
+        if report.shard_count not in (0, self._shards.shard_count):
+            # Without a report, the gateway can start no backup or restore before it stops.
+            raise UnavailableError(
+                f"shard_count={report.shard_count} differs from {self._shards.shard_count}"
+            )
         self._shards.private_revisions[call.caller.name] = report.private_revision
         restore_time_ms = self._shards.generation.get_legacy_restore_time()
         if report.restore_time_ms < restore_time_ms:
@@ -99,18 +101,6 @@ class PositionService:
             self._answer_report(call, report)
         else:
             self._waiting_calls.append((read_clock() + POSITION_WAIT_S - CHECK_INTERVAL_S, call, report))
-
-    def _check_shard_count(self, gateway: Identity, shard_count: int) -> None:
-        """A gateway with another count would back up, list or erase only some shards, and not notice."""
-        if shard_count in (0, self._shards.shard_count):
-            self._network.caller_refusals.pop(gateway, None)
-            return
-        detail = (
-            f"{gateway.name} has shard_count={shard_count}, but {self._name} has "
-            f"shard_count={self._shards.shard_count}; restart the gateway with the site's present entry"
-        )
-        self._network.caller_refusals[gateway] = CallerRefusal(detail, AWAIT_POSITIONS.code)
-        raise UnavailableError(detail)
 
     def _handle_applied_entry(self, shard: int) -> None:
         if self._waiting_calls and self._shards.replicas[shard].log.is_leader:
