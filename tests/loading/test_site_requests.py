@@ -4,10 +4,12 @@ import hashlib
 import os
 import time
 from concurrent.futures import ThreadPoolExecutor
-from unittest.mock import Mock
+from unittest.mock import Mock, patch
 
 import pytest
+from typer.testing import CliRunner
 
+from tenbridge.cli.documents import app
 from tenbridge.client.batching import encode_json
 from tenbridge.client.session import create_write
 from tenbridge.errors import ConflictError
@@ -84,6 +86,21 @@ def test_load_cancels_the_requests_of_an_interrupted_load_only(client, load_csv)
     with pytest.raises(ConflictError):
         client._run_operation(client._session.fetch_content(abandoned))
     assert read_texts(client, "abandoned", "running") == [None, "late"]
+
+
+def test_delete_command_cancels_and_records_pending_writes(cluster, client, tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path))
+    body = encode_json({"id": "interrupted", "text": "late"})
+    put = create_write("POST", "/v1/documents", body, "application/x-ndjson")
+    with pytest.raises(KeyboardInterrupt), PendingWrites("https://gateway").record_call(put):
+        raise KeyboardInterrupt
+    record_call = PendingWrites.record_call
+    with patch.object(PendingWrites, "record_call", autospec=True, side_effect=record_call) as spy:
+        result = CliRunner().invoke(app, ["delete", "interrupted", "--directory", str(cluster.directory)])
+    assert result.exit_code == 0
+    assert "/v1/deletions" in [each.args[1].path for each in spy.call_args_list]
+    with pytest.raises(ConflictError):
+        client._run_operation(client._session.fetch_content(put))
 
 
 def test_record_of_another_target_is_cancelled_once_and_kept(tmp_path, monkeypatch):

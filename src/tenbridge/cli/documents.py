@@ -3,7 +3,7 @@
 import re
 import sys
 from collections.abc import Iterable
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from itertools import islice
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, NamedTuple
@@ -14,7 +14,13 @@ import typer
 from tenbridge.cli.connection import Connection, JsonFlag, add_connection_options
 from tenbridge.cli.input import format_id_line, read_id_lines, unescape_id
 from tenbridge.cli.output import configure_stdout, print_diagnostic, print_json, print_table, print_text
-from tenbridge.errors import InvalidRequestError, NotFoundError, TenbridgeError, UnavailableError
+from tenbridge.errors import (
+    ConfigurationError,
+    InvalidRequestError,
+    NotFoundError,
+    TenbridgeError,
+    UnavailableError,
+)
 from tenbridge.limits import MAX_LOOKUP_IDS
 from tenbridge.loading.directories import TEXT_SUFFIXES
 from tenbridge.loading.documents import hash_path
@@ -35,6 +41,7 @@ from tenbridge.protocol.padding import remove_id_padding
 
 if TYPE_CHECKING:
     from tenbridge.client import Client
+    from tenbridge.loading.pending_writes import PendingWrites
 
 app = typer.Typer()
 
@@ -127,15 +134,25 @@ def delete_documents(
         # The second lookup follows the deletion, and must know which of the given ids were stored.
         with suppress(TenbridgeError), connection.open_gateway("loader", **_LOOKUP_OPTIONS) as client:
             stored_ids = {each.id for each in client.read_documents(filter(_is_valid_id, all_ids))}
-    with connection.open_gateway("loader") as client:
+    pending_writes = _open_pending_writes(connection)
+    wrap_call = pending_writes.record_call if pending_writes else nullcontext
+    with connection.open_gateway("loader", wrap_call=wrap_call) as client:
         # A case deletion needs all shards too, so this lookup waits as long.
         case_spellings = _find_case_spellings(client, case_ids, all_ids) if case_ids else []
         paths = {each.path for each in spellings}
-        document_count = client.delete_documents([each for each in all_ids if each not in paths]).acknowledged
-        case_count = len(case_ids or ())
-        client.delete_cases(case_ids or [])
-    if lookup_error:
-        spellings, lookup_error = _look_up_ids(connection, all_ids, stored_ids)
+        deleted_ids = [each for each in all_ids if each not in paths]
+        document_count, case_count = len(deleted_ids), len(case_ids or ())
+
+        def send_deletions() -> None:
+            client.delete_documents(deleted_ids)
+            client.delete_cases(case_ids or [])
+
+        send_deletions()
+        if lookup_error:
+            spellings, lookup_error = _look_up_ids(connection, all_ids, stored_ids)
+        # A cancellation needs all shards, so it follows the deletions, which its write may have undone.
+        if not lookup_error and pending_writes and pending_writes.cancel_abandoned_writes(client):
+            send_deletions()
     spellings += case_spellings
     problems = [each.detail for each in spellings if each.is_error]
     for detail in [each.detail for each in spellings if not each.is_error][:_MAX_WARNINGS]:
@@ -154,6 +171,18 @@ def delete_documents(
         print_text(f"Documents deleted or already absent: {document_count:,}")
     if case_count:
         print_text(f"Cases deleted or already absent: {case_count:,}")
+
+
+def _open_pending_writes(connection: Connection) -> "PendingWrites | None":
+    """Without a state directory, no load has left a record, and a deletion is still better than none."""
+    from tenbridge.loading.pending_writes import PendingWrites
+
+    target = connection.identify_gateway()
+    try:
+        return PendingWrites(target)
+    except ConfigurationError as error:
+        print_diagnostic(f"warning: if this command is interrupted, it may take effect later: {error.detail}")
+        return None
 
 
 def _look_up_ids(

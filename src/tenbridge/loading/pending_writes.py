@@ -49,11 +49,13 @@ class PendingWrites:
             yield
             path.unlink(missing_ok=True)
 
-    def cancel_abandoned_writes(self, client: Client) -> None:
-        """Those of other targets are cancelled too, because other URLs may lead to the same site.
+    def cancel_abandoned_writes(self, client: Client) -> bool:
+        """Return whether there were any.
 
-        Such a record stays for its own target, and a marker file says that this one has cancelled it.
+        Those of other targets are cancelled too, because other URLs may lead to the same site. Such a record
+        stays for its own target, and a marker file says that this one has cancelled it.
         """
+        has_cancelled = False
         for path in self._directory.glob("*.json"):
             marker_path = path.with_suffix(f".{self._prefix}")
             # The request has succeeded, is still in flight, or was never sent.
@@ -61,7 +63,9 @@ class PendingWrites:
                 fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
                 if not marker_path.exists():
                     client.cancel_write(msgspec.json.decode(file.read(), type=CancellationRequest))
+                    has_cancelled = True
                     marker_path.touch()
                 if path.name.startswith(self._prefix) or time.time() - path.stat().st_mtime > _RETENTION_S:
                     for each in self._directory.glob(f"{path.stem}.*"):
                         each.unlink(missing_ok=True)
+        return has_cancelled
