@@ -41,6 +41,7 @@ One file per bug, with its cause, fix and test.
 - [A build's duration reveals a bank's size (open)](build-duration-reveals-size.md)
 - [A search's filter replaced the shared site filter](call-filter-drops-site-filter.md)
 - [A search's condition replaced the shared one on the same field](call-filter-replaces-shared-condition.md)
+- [A cancellation missed parts of a write, and a cancelled deletion got 200](cancellation-misses-parts-of-a-write.md)
 - [A cancelled build's committed version is abandoned](cancelled-build-is-abandoned.md)
 - [A case deletion continued after its cancellation](cancelled-case-deletion-continues.md)
 - [A cancelled round's training blocked the next round](cancelled-round-blocks-next-round.md)
@@ -57,6 +58,7 @@ One file per bug, with its cause, fix and test.
 - [The catch-up test assumed that the logs were compacted](catch-up-test-assumes-compaction.md)
 - [A node served data of another shard count](changed-shard-count-opens-old-data.md)
 - [A gateway's children served without an audit log while the parent was paused](child-serves-unaudited.md)
+- [Clients abandoned writes whose outcome was unknown](client-abandons-unanswered-write.md)
 - [The clients silently changed some values](client-changes-values.md)
 - [A client failed for good after a gateway's pause](client-pool-exhausted.md)
 - [Clients reported successes that had not happened](clients-report-false-success.md)
@@ -125,18 +127,21 @@ One file per bug, with its cause, fix and test.
 - [Reads beyond the limit failed other users' searches (partly open)](extra-reads-refuse-other-users.md)
 - [Extraction dropped or joined whatever it did not know](extraction-drops-unknown-content.md)
 - [A failed round or rollback took effect at a later takeover](failed-operation-takes-effect.md)
+- [A short memory shortage stopped a site's phrase searches](failed-thread-start-stops-scans.md)
 - [Responses below 16 MiB got `limit_exceeded`](false-size-errors.md)
 - [A token creation at a gateway with a fast clock deleted valid tokens](fast-clock-deletes-tokens.md)
 - [The order of file names shares a private row](file-name-order-shares-row.md)
 - [A filter missed an equal value without a notice](filter-misses-equal-value.md)
 - [A list or operator in a filter value gave a plain "no match"](filter-value-list-without-notice.md)
 - [Filtered searches queued ahead of admission](filtered-burst.md)
+- [A bulk put applied a line after its 409](final-error-precedes-other-lines.md)
 - [The first restored site cannot reopen after a loss of the registry](first-restored-site-cannot-reopen.md)
 - [The round after a first load raced with tests](first-round-races-tests.md)
 - [A shard that was lost just after its first writes counted as new](first-write-precedes-site-id.md)
 - [A flag conflict reported a shared row as private](flag-conflict-reports-shared-row-as-private.md)
 - [A flag conflict restored old text, or left a row shared](flag-conflict-reverts-row.md)
 - [Another consortium's registry activated a version that did not exist](foreign-registry.md)
+- [A gateway with the former shard count acknowledged writes without effect](former-shard-count-misroutes-writes.md)
 - [A gateway with the former shard count wrote backups that lacked half of the documents](former-shard-count-truncates-backup.md)
 - [A fragment before a number is shared](fragment-before-number-is-shared.md)
 - [A frozen host serves a deleted document](frozen-host-serves-deleted-document.md)
@@ -163,6 +168,7 @@ One file per bug, with its cause, fix and test.
 - [A search missed its own text where two groups of letters meet](identifier-spans-two-letter-groups.md)
 - [Identifiers reached the published model](identifiers-reach-model.md)
 - [A building model's dead encoder process is not replaced](idle-encoder-is-not-replaced.md)
+- [An idle gateway process refused OIDC users during a provider's outage](idle-process-lacks-oidc-keys.md)
 - [An idle site refused a client's next batch](idle-site-refuses-next-batch.md)
 - [Index damage under a running node hid documents](index-damage-while-running.md)
 - [Scores, queries and models reveal vectors and words (open)](inference-from-shared-values.md)
@@ -222,6 +228,7 @@ One file per bug, with its cause, fix and test.
 - [An old disk corrupted every replica after a loss](old-disk-after-replacement.md)
 - [An older export won by the numeric order of names](older-export-wins-by-numeric-order.md)
 - [The older text of a row is saved without a report (open)](older-text-is-not-reported.md)
+- [One URL's `Retry-After` ended the retries at all URLs](one-retry-after-ends-all-retries.md)
 - [A sole replica lost the tail of its log silently](only-replica-loses-log-tail.md)
 - [Operators in a filter value, and a query without words, got no notice](operators-in-filter-values.md)
 - [An opt-out and a short pause discarded a round's weights](opt-out-in-evaluate-discards-weights.md)
@@ -247,6 +254,7 @@ One file per bug, with its cause, fix and test.
 - [Routes ignored the query string](query-parameters-ignored.md)
 - [A resumed node refused a compliant member, and a restarted one doubled its quota](quota-reports-are-increments.md)
 - [Legal phrases and groups exceed the read limit (open for phrases)](read-limit.md)
+- [One read returned chunks of two versions of a record](read-mixes-record-versions.md)
 - [At a rebuilt site, writes between two restores share a private document and lose a moved one](rebuilt-site-ignores-second-backup.md)
 - [A restore into a rebuilt site ignored the writes before it](rebuilt-site-ignores-writes-before-restore.md)
 - [A change of members or coverage after a lost registry let a version go backward](reconfiguration-after-registry-loss.md)
@@ -263,7 +271,9 @@ One file per bug, with its cause, fix and test.
 - [`policy reopen` failed directly after a restore](reopen-races-policy-recovery.md)
 - [A repeated delete fails while another shard is down (open)](repeated-delete-fails-with-other-shard-down.md)
 - [A repeated delete removed another document](repeated-delete-removes-other-document.md)
+- [A line with a failed condition took effect if its id was repeated](repeated-id-drops-failed-condition.md)
 - [A repeated option lost its first value](repeated-option-is-dropped.md)
+- [A retried resize undid a newer one](repeated-resize-applies-twice.md)
 - [A repeated restore makes a later document private](repeated-restore-hides-new-document.md)
 - [`replace` refused a dead node of an open site](replace-calls-reopened-site-closed.md)
 - [`--replace-cases` deleted the copies of rejected input](replace-cases-deletes-rejected-input.md)
@@ -304,9 +314,11 @@ One file per bug, with its cause, fix and test.
 - [Restores lost the weights of retired versions](retired-weights-lost.md)
 - [The LangChain retriever discarded a filter](retriever-drops-constructor-filter.md)
 - [The retriever dropped the notice for a list inside a filter value](retriever-drops-literal-value-notice.md)
+- [A bulk put that was retried across an upgrade lost acknowledged lines](retry-across-upgrade-skips-lines.md)
 - [A rollback's retry applied again after a lost registry](retry-after-registry-loss.md)
 - [A retry after `backup restore` undid later writes](retry-after-restore-revives-delete.md)
 - [A returned bank's versions are ignored, and their numbers reused](returned-bank-versions-ignored.md)
+- [A reused idempotency key got 200 without effect](reused-key-is-acknowledged-without-effect.md)
 - [A plan that was installed twice admitted an earlier disk](reused-plan.md)
 - [A reused revision released unreviewed text](reused-revision.md)
 - [A revoked token completed a request that was already open](revoked-token-completes-open-request.md)
@@ -320,6 +332,7 @@ One file per bug, with its cause, fix and test.
 - [One round unmasked the sums of four banks and of three](round-unmasks-two-sets.md)
 - [The move of a row overwrites a put](row-move-overwrites-put.md)
 - [Replacing a row is not atomic](row-replacement-not-atomic.md)
+- [A record with `source: "row"` survived the deletion of its case](row-source-survives-case-deletion.md)
 - [Five faults of the SDK's calls](sdk-small-faults.md)
 - [`search_batch` stayed at an isolated gateway](search-batch-does-not-fail-over.md)
 - [`search_batch` gave up at once on `overloaded`](search-batch-retries-without-backoff.md)
@@ -336,6 +349,7 @@ One file per bug, with its cause, fix and test.
 - [A term of up to three digits exceeded the read limit](short-number-exceeds-read-limit.md)
 - [A one-way outage of 2 s in `evaluate` failed a round](short-outage-in-evaluate-fails-round.md)
 - [One failed download made the gate skip `origin_identifier`](short-outage-skips-origin-check.md)
+- [A put that removed chunks timed out under a long lease](shortening-put-times-out-with-long-lease.md)
 - [The simulation revealed every cut log](simulation-always-reveals-cut-logs.md)
 - [`--filter site=` widened `--only-site`, and three smaller faults](site-filter-widens-only-site.md)
 - [One slow audit disk failed searches and stalled writes](slow-audit-disk-fails-searches.md)
