@@ -57,6 +57,14 @@ def test_crash_loses_no_record_of_a_document_read(cluster):
     assert sum(record.fields.get("status") == 200 for record in records) >= 21
 
 
+def test_partial_deletion_of_a_case_records_the_excepted_ids(cluster):
+    with open_first_gateway(cluster, "loader") as loader, open_first_gateway(cluster, "auditor") as auditor:
+        loader.delete_cases(["partial"], except_ids=["kept"])
+        records = auditor.query_audit(kind="write_attempt", limit=10_000).records
+    (fields,) = [each.fields for each in records if each.fields.get("case_ids") == ["partial"]]
+    assert (fields["except_id_count"], fields["except_ids"]) == (1, ["kept"])
+
+
 def test_export_names_the_gateways_that_it_has_not_read(cluster):
     site = cluster.state.sites[0]
     with open_first_gateway(cluster, "auditor") as auditor:

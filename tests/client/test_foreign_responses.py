@@ -46,6 +46,7 @@ def list_calls(class_name, tmp_path):
         }
     return {
         **dict.fromkeys(("get_policy", "change_policy", "list_tokens", "query_audit", "get_status"), ()),
+        "confirm_wiped_node": ("node",),
         **dict.fromkeys(("get_consortium", "get_identity", "erase_deleted_documents"), ()),
         **dict.fromkeys(("list_access_requests", "list_access_inbox", "accept_data_loss"), ()),
         **dict.fromkeys(

@@ -24,7 +24,7 @@ class MoveWorkload:
             return
         cluster = self._client.cluster
         names = cluster.list_names("node", site.name)
-        # An erasure does not wait for a removed node that is down.
+        # An erasure would wait until an administrator has wiped a node that was removed while it was down.
         if site not in self._erasing_sites and self._generator.random() < 0.5:
             names.remove(self._generator.choice(names))
         node_count = self._generator.randint(MIN_NODE_COUNT, min(len(names), self._max_node_count))

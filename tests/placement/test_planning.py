@@ -73,6 +73,7 @@ def test_dead_node_is_removed_without_a_spare(node_count):
     site.death_times["n1"] = 0
     site.resize(set(range(node_count)) - {1})
     assert "n1" not in site.finish_moves()
+    assert site.placement.unwiped_nodes == ("n1",)
 
 
 def test_replica_votes_only_with_a_building_version_that_the_others_have():

@@ -2,6 +2,7 @@
 
 import pytest
 
+from tenbridge.errors import ConflictError
 from tenbridge.protocol.erasure import ErasureIncompleteError
 from tests.erasure.test_erasure import create_canary, find_files
 from tests.operations.support import SETTINGS, run_load
@@ -62,6 +63,25 @@ def test_dead_node_is_replaced_and_returns_as_the_next_spare(cluster):
     assert admin.get_policy().closed_reason is None
 
 
+def test_erasure_waits_for_the_disk_of_a_node_that_was_removed_while_it_was_down(cluster):
+    admin, loader = cluster.create_client(role="admin"), cluster.create_client(role="loader")
+    loader.put_document("canary", canary := create_canary())
+    wait_until(lambda: any(FIRST in path.parts for path in find_files(cluster, canary)))
+    cluster.kill(FIRST)
+    with pytest.raises(ConflictError, match="is a node of the site"):
+        admin.confirm_wiped_node(FIRST)
+    admin.resize_site({name: cluster.get_process(name).addresses[0] for name in (SECOND, THIRD, SPARE)})
+    wait_for_placement(admin, lambda shards: FIRST not in shards)
+    loader.delete_document("canary")
+    cluster.restart(SECOND, THIRD, SPARE, f"{SITE}-gateway-0")
+    with pytest.raises(ErasureIncompleteError, match=f"{FIRST}: was removed while it was down"):
+        admin.erase_deleted_documents()
+    cluster.wipe(FIRST)
+    run_command("erase", "--wiped", FIRST, "--directory", cluster.directory)
+    assert find_files(cluster, canary) == []
+    admin.erase_deleted_documents()
+
+
 def test_repaired_site_gets_a_new_spare_and_is_restored_from_nothing(cluster, tmp_path):
     admin = cluster.create_client(role="admin", read_retry_timeout_s=60)
     cluster.kill(SECOND)
@@ -70,6 +90,7 @@ def test_repaired_site_gets_a_new_spare_and_is_restored_from_nothing(cluster, tm
     resize_site(cluster, 3)
     assert cluster.list_names("node") == list_nodes(0, 2, 3, 4)
     assert not list(cluster.directory.glob(f"data/{SECOND}/documents"))
+    admin.erase_deleted_documents()
 
     cluster.wipe(*cluster.list_names("node"))
     run_command("cluster", "restore", tmp_path / "backup", "--directory", cluster.directory)

@@ -67,6 +67,7 @@ GATEWAY_ROUTES = PUBLIC_ROUTES | {
     "POST /v1/restore/accept-loss": "admin",
     "POST /v1/erasures": "admin",
     "PUT /v1/nodes": "admin",
+    "DELETE /v1/unwiped-nodes/{name}": "admin",
     "GET /v1/upgrade": "admin",
     "POST /v1/upgrade/finalize": "admin",
 }
@@ -111,6 +112,7 @@ NODE_METHODS = {
     """,
     "own_gateway": """
         list_audit_copies stream_audit_block extend_audit_copy release_audit_copy read_recovered_audit
+        confirm_wiped_node resize_site_once list_legacy_flags
         add_watch delete_watch list_watches list_watch_events sync_poller await_watch update_lane
         acknowledge_events scan_watched_site add_feedback
         put_documents delete_documents delete_cases add_pairs get_document search_site ping_search

@@ -15,10 +15,15 @@ app = typer.Typer()
 def erase_deleted_documents(
     connection: Connection,
     timeout_s: Annotated[float, typer.Option("--timeout", min=0, help="Seconds to wait.")] = 3_600,
+    wiped_nodes: Annotated[
+        list[str] | None, typer.Option("--wiped", help="A removed node whose disk is wiped or destroyed.")
+    ] = None,
     as_json: JsonFlag = False,
 ) -> None:
     """Erase deleted and overwritten documents from all files now, and print a receipt."""
     with connection.open_gateway("admin") as client:
+        for name in wiped_nodes or []:
+            client.confirm_wiped_node(name)
         receipt = client.erase_deleted_documents(timeout_s=timeout_s)
     if as_json:
         print_json(receipt)

@@ -1,16 +1,30 @@
 """The SDK's forced erasure."""
 
 import time
+from urllib.parse import quote
 
 import msgspec
 
 from tenbridge.client.batching import encode_json
 from tenbridge.client.session import Operation, Session, Sleep, create_write
-from tenbridge.protocol.erasure import ErasureIncompleteError, ErasureReceipt, ErasureRequest, ErasureResponse
+from tenbridge.protocol.erasure import (
+    ErasureIncompleteError,
+    ErasureReceipt,
+    ErasureRequest,
+    ErasureResponse,
+    UnwipedNodes,
+)
 
 _POLL_INTERVAL_S = 0.5
 # A node that has just restarted may be unreachable for a moment.
 _MAX_UNREACHABLE_POLLS = 4
+
+
+def confirm_wiped_node(session: Session, /, name: str) -> Operation[None]:
+    """State that the disk of a removed node is wiped or destroyed, so that erasures stop waiting for it."""
+    yield from session.fetch_json(
+        create_write("DELETE", f"/v1/unwiped-nodes/{quote(name, safe='')}"), UnwipedNodes
+    )
 
 
 def erase_deleted_documents(session: Session, /, *, timeout_s: float = 3_600) -> Operation[ErasureReceipt]:

@@ -16,7 +16,14 @@ from tenbridge.cluster.provisioning import check_site_description, provision_sit
 from tenbridge.cluster.restore import discard_shard_data
 from tenbridge.cluster.state import load_cluster_state
 from tenbridge.config import Consortium, SiteEntry, load_config
-from tenbridge.errors import ConfigurationError, ConflictError, DeadlineExceededError, UnavailableError
+from tenbridge.errors import (
+    ConfigurationError,
+    ConflictError,
+    DeadlineExceededError,
+    NotFoundError,
+    UnavailableError,
+    UnsupportedMethodError,
+)
 from tenbridge.files import write_atomically
 from tenbridge.protocol.api import StatusResponse
 from tenbridge.protocol.placement import PlacementStatus, SitePlacement
@@ -136,6 +143,10 @@ def resize_local_site(
             if (site.data_directory / name).exists():
                 discard_shard_data(site.data_directory / name)
         launcher.update_site(site)
+        # A gateway of the previous release has no such route, and its site lists no unwiped node.
+        with open_admin_client(site, directory) as client, suppress(NotFoundError, UnsupportedMethodError):
+            for name in removed_names:
+                client.confirm_wiped_node(name)
     return placement
 
 

@@ -126,7 +126,8 @@ def plan_step(
     for node in placement.nodes:
         planner.finish_restart(node)
         planner.release_node(node.name)
-    return replace(placement, nodes=tuple(planner.nodes.values()))
+    unwiped_nodes = tuple(dict.fromkeys([*placement.unwiped_nodes, *planner.unwiped_names]))
+    return replace(placement, nodes=tuple(planner.nodes.values()), unwiped_nodes=unwiped_nodes)
 
 
 class _StepPlanner:
@@ -137,6 +138,7 @@ class _StepPlanner:
         silences_s: Mapping[str, float],
     ) -> None:
         self.nodes = {node.name: node for node in placement.nodes}
+        self.unwiped_names: list[str] = []
         self._placement = placement
         self._silences_s = silences_s
         # A process that has other shards open is about to restart.
@@ -233,6 +235,8 @@ class _StepPlanner:
         if report is not None:
             self._update_node(name, may_store_data=report.has_leftover_files)
         if node.is_leaving and (not self.nodes[name].may_store_data or self._is_decommissioned(node)):
+            if self.nodes[name].may_store_data:
+                self.unwiped_names.append(name)
             del self.nodes[name]
 
     def _is_decommissioned(self, node: PlacedNode) -> bool:

@@ -65,6 +65,14 @@ class ErasureResponse(Struct, frozen=True):
     pending_nodes: list[PendingNode]
 
 
+class UnwipedNodes(Struct, frozen=True):
+    """The removed nodes for which erasures still wait."""
+
+    since_level = 2
+
+    unwiped_nodes: tuple[str, ...]
+
+
 class ErasureScope(Struct, frozen=True):
     """`log_indexes` has, by shard, an index that covers every write acknowledged before `started_at`."""
 

@@ -6,6 +6,7 @@ from msgspec import Meta, Struct
 from msgspec.structs import replace
 
 from tenbridge.config import Address, Name, NodeEntry, SiteEntry
+from tenbridge.protocol.feature_levels import gate_field
 from tenbridge.protocol.method import Caller, Empty, Method
 
 MAX_NODE_COUNT = 256
@@ -37,7 +38,7 @@ class SitePlacement(Struct, frozen=True):
     """`revision` is 0 for the provisioned placement. A later one is at least its Unix time in milliseconds.
 
     `active_count` nodes are to hold replicas. The present targets needed `move_count` new replicas when they
-    were chosen, at `start_time`.
+    were chosen, at `start_time`. `unwiped_nodes` were removed before they had deleted their shards.
     """
 
     revision: int
@@ -46,6 +47,7 @@ class SitePlacement(Struct, frozen=True):
     active_count: int = 0
     move_count: int = 0
     start_time: float = 0.0
+    unwiped_nodes: Annotated[tuple[Name, ...], gate_field(2)] = ()
 
     @property
     def is_moving(self) -> bool:
@@ -184,3 +186,5 @@ CONFIRM_REMOVAL = Method("confirm_removal", int, Empty, Caller.OWN_NODE)
 # Served by the leader of shard 0. Returns the placement that holds the request.
 RESIZE_SITE = Method("resize_site", ResizeRequest, SitePlacement, Caller.OWN_GATEWAY)
 RESIZE_SITE_ONCE = Method("resize_site_once", KeyedResize, SitePlacement, Caller.OWN_GATEWAY, since_level=2)
+# Served by the leader of shard 0. Removes the given name from `unwiped_nodes`.
+CONFIRM_WIPED_NODE = Method("confirm_wiped_node", str, SitePlacement, Caller.OWN_GATEWAY, since_level=2)

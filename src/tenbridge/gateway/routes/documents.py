@@ -170,6 +170,9 @@ class DocumentRoutes:
             case_ids=case_ids[:MAX_AUDITED_IDS],
             dry_run=dry_run,
         )
+        if deletion.except_ids.id_count:
+            except_ids = list(islice(deletion.except_ids, MAX_AUDITED_IDS))
+            annotate_request(request, except_id_count=deletion.except_ids.id_count, except_ids=except_ids)
         await refuse_file_paths(self._site, deletion.ids)
         await record_write_attempt(request)
         await self._writer.delete_documents(write, deletion.ids)

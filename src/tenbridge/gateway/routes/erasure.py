@@ -20,14 +20,18 @@ from tenbridge.protocol.erasure import (
     ErasureResponse,
     NodeReceipt,
     PendingNode,
+    UnwipedNodes,
 )
 from tenbridge.protocol.method import Empty
+from tenbridge.protocol.placement import CONFIRM_WIPED_NODE
 from tenbridge.transport.network import Peer, SiteClient
 from tenbridge.web.json import create_json_response, decode_json
 from tenbridge.web.routes import Route, get_request_id, get_token, read_body
 
 NODE_TIMEOUT_S = ERASURE_REPLY_S + 3
 SCOPE_TIMEOUT_S = CONFIRMATION_TIMEOUT_S + 3
+
+_UNWIPED_DETAIL = "was removed while it was down; wipe its disk, and run `tenbridge erase --wiped {name}`"
 
 
 class ErasureRoute:
@@ -40,8 +44,21 @@ class ErasureRoute:
         return [
             Route(
                 "POST", "/v1/erasures", self._erase_rows, summary, ("admin",), ErasureRequest, ErasureResponse
-            )
+            ),
+            Route(
+                "DELETE",
+                "/v1/unwiped-nodes/{name}",
+                self._confirm_wiped_node,
+                "State that the disk of a removed node is wiped or destroyed",
+                ("admin",),
+                response_type=UnwipedNodes,
+            ),
         ]
+
+    async def _confirm_wiped_node(self, request: web.Request) -> web.Response:
+        name = request.match_info["name"].encode(errors="replace").decode()
+        placement = await self._site.call_leader(0, CONFIRM_WIPED_NODE, name, SCOPE_TIMEOUT_S)
+        return create_json_response(UnwipedNodes(placement.unwiped_nodes))
 
     async def _erase_rows(self, request: web.Request) -> web.Response:
         body = decode_json(await read_body(request, MAX_SMALL_BODY_BYTES) or b"{}", ErasureRequest)
@@ -61,14 +78,17 @@ class ErasureRoute:
         )
 
     async def _request_erasures(self, erasure_id: str) -> list[NodeReceipt | PendingNode]:
-        """A node whose replicas have moved counts until it has deleted them, or is removed from the site."""
+        """A node whose replicas have moved counts until it has deleted them, or its disk is wiped."""
         placement = self._site.placement
         nodes = {node.name: node for node in placement.nodes if node.may_store_data}
         request = EraseDeadRowsRequest(erasure_id, placement_revision=placement.revision)
         peers = [peer for peer in self._site.peers if peer.name in nodes]
-        return await asyncio.gather(
+        results = await asyncio.gather(
             *(_request_erasure(peer, nodes[peer.name].is_restarting, request) for peer in peers)
         )
+        return results + [
+            PendingNode(name, False, _UNWIPED_DETAIL.format(name=name)) for name in placement.unwiped_nodes
+        ]
 
 
 async def _request_erasure(

@@ -15,6 +15,7 @@ from tenbridge.placement.planning import assign_targets, plan_step, request_resi
 from tenbridge.protocol.method import Empty, Identity
 from tenbridge.protocol.placement import (
     ANNOUNCE_PLACEMENT,
+    CONFIRM_WIPED_NODE,
     READ_PLACEMENT_REPORT,
     RESIZE_SITE,
     RESIZE_SITE_ONCE,
@@ -47,6 +48,7 @@ class PlacementController:
         self._silence_start_times: dict[str, float] = {}
         network.register(RESIZE_SITE, self._resize_site)
         network.register(RESIZE_SITE_ONCE, self._resize_site_once)
+        network.register(CONFIRM_WIPED_NODE, self._confirm_wiped_node)
         if 0 in shards.replicas:
             tasks.run_periodically(self._advance_moves, self._get_interval, "move replicas")
 
@@ -77,7 +79,10 @@ class PlacementController:
         elif replica.record is not None and not self._shards.policy.closed_reason:
             silences_s = {name: now - start_time for name, start_time in self._silence_start_times.items()}
             assigned = assign_targets(placement, silences_s, self._repair_delay_s, time.time())
-            if (planned := plan_step(assigned, reports, silences_s)) != placement:
+            planned = plan_step(assigned, reports, silences_s)
+            if replica.state.store.feature_level < 2:
+                planned = replace(planned, unwiped_nodes=placement.unwiped_nodes)
+            if planned != placement:
                 await self._commit_placement(replica, planned)
 
     async def _resize_site(self, caller: Identity, request: ResizeRequest) -> SitePlacement:
@@ -100,6 +105,17 @@ class PlacementController:
             raise
         await replica.commit_command(RestoreKeysCommand([request.key]))
         return placement
+
+    async def _confirm_wiped_node(self, caller: Identity, name: str) -> SitePlacement:
+        replica = await self._confirm_leader()
+        if name in (placement := self._site.placement).unwiped_nodes:
+            unwiped_nodes = tuple(each for each in placement.unwiped_nodes if each != name)
+            await self._commit_placement(replica, replace(placement, unwiped_nodes=unwiped_nodes))
+        elif placement.get_node(name) is not None:
+            raise ConflictError(
+                f"name={name!r} is a node of the site; start it, or first remove it by a resize"
+            )
+        return self._site.placement
 
     async def _confirm_leader(self) -> ShardReplica:
         replica = self._shards.get_replica(0)
