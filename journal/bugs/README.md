@@ -111,6 +111,7 @@ One file per bug, with its cause, fix and test.
 - [An emptied site counted as covered](emptied-site-counts-as-covered.md)
 - [An empty `--url` selected another server](empty-url-selects-other-server.md)
 - [Query encoding ignored the deadline](encoder-deadline.md)
+- [An erased id stays in watch events, and as a digest (open)](erased-id-stays-in-events-and-digests.md)
 - [After an erasure, a node without `placement.json` refused its own data](erased-ids-fail-placement-check.md)
 - [One incomplete shard made an erasure discard the active index's segments](erasure-discards-active-segments.md)
 - [An erasure during a reload removed training pairs at some replicas](erasure-during-reload-removes-pairs.md)
@@ -257,6 +258,7 @@ One file per bug, with its cause, fix and test.
 - [One read returned chunks of two versions of a record](read-mixes-record-versions.md)
 - [At a rebuilt site, writes between two restores share a private document and lose a moved one](rebuilt-site-ignores-second-backup.md)
 - [A restore into a rebuilt site ignored the writes before it](rebuilt-site-ignores-writes-before-restore.md)
+- [A receipt was issued while a removed node's disk held the text](receipt-ignores-removed-node.md)
 - [A change of members or coverage after a lost registry let a version go backward](reconfiguration-after-registry-loss.md)
 - [A refusal stopped useful retries, and did not stop useless ones](refusal-misdirects-retries.md)
 - [A second upgrade discards the registry if the first was to 4c9f90c](registry-without-trigger-is-discarded.md)

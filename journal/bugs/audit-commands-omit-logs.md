@@ -13,6 +13,9 @@
 was moved under 0.2.0. Marking the last file as archived: a writer whose directory was replaced holds no lock on it, and retention would delete its later blocks.
 
 **Also fixed.** With `record_query_text`, a watch's record lacked its names and identifiers. A purpose of only invisible letters or marks, such as U+3164, counted as stated.
+The record of a case deletion lacked its `except_ids`.
+
+**Left.** A tied request that its partner cancels before it runs has no record. It discloses nothing, and the partner's record names the same query. One more record per search would read as a refusal.
 
 **Cost.** A script that exports through one of several gateways now gets exit code 1. Gateways of 0.2.0 are not named.
 

@@ -2,8 +2,9 @@
 
 import pytest
 
-from tenbridge.protocol.documents import Document, TrainingPair
+from tenbridge.protocol.documents import Document, TrainingPair, hash_document_id
 from tenbridge.storage.commands import AddPairsCommand
+from tests.erasure.test_erasure import find_files
 from tests.erasure.test_references import read_erasure_state, save_draft, schedule_pass
 from tests.known_issues.support import SETTINGS, SINGLE_NODE, KnownIssueError, detect_known_issue
 from tests.process.support import create_texts, get_data_directory
@@ -17,6 +18,7 @@ from tests.storage.test_training_pairs import (
 )
 from tests.support import wait_until
 from tests.support.commands import run_command
+from tests.watches.support import create_watch, list_events
 
 NODE, GATEWAY = "site-00-node-0", "site-00-gateway-0"
 MARKER = "Qz7Xk2Wv9Jm4Rp8Yt3Hb6Nf"
@@ -42,6 +44,30 @@ def test_erasure_removes_the_id_of_a_deleted_document(cluster):
     records = find_marker_after_erasure(cluster)
     with detect_known_issue():
         assert records == []
+
+
+@pytest.mark.xfail(reason="an event stays for 90 days", raises=KnownIssueError, strict=True)
+def test_erasure_removes_the_id_from_watch_events(cluster):
+    analyst, loader = cluster.create_client(), cluster.create_client(role="loader")
+    watch = create_watch(analyst, terms=["payslips"])
+    loader.put_document(MARKER, "forged payslips")
+    wait_until(lambda: list_events(analyst, watch))
+    loader.delete_document(MARKER)
+    cluster.create_client(role="admin").erase_deleted_documents()
+    events = list_events(analyst, watch)
+    with detect_known_issue():
+        assert ("site-00", MARKER) not in events
+
+
+@pytest.mark.xfail(reason="a delete leaves a tombstone", raises=KnownIssueError, strict=True)
+def test_erasure_removes_the_digest_of_a_deleted_id(cluster):
+    loader = cluster.create_client(role="loader")
+    loader.put_document(MARKER, "forged payslips")
+    loader.delete_document(MARKER)
+    cluster.create_client(role="admin").erase_deleted_documents()
+    paths = find_files(cluster, hash_document_id(MARKER.encode()))
+    with detect_known_issue():
+        assert paths == []
 
 
 @pytest.mark.xfail(
