@@ -43,5 +43,27 @@ of a replacement, and the journal lacks the put. A content hash covers only an e
 `--replace-cases` delete other ids than they save, in other shards and requests, and so may any client. Only a copy of every put would be
 right, which makes a gateway a replica that holds texts. A closed site whose administrator repeats the deletes is the lesser fault.
 
-**Still open.** `test_delete_after_the_backup_survives_a_restore_and_reopening` in `tests/backup/test_restore_limits.py` is the expected
-failure. `tests/backup/test_restore_order.py` guards against the first two losses and the fourth.
+## Refusing instead of repeating
+
+**Fix,** from feature level 2 on. Each shard stores the digests of the ids that an entry deletes or makes private, and of the approvals that it withdraws, under the entry's term and index.
+Every gateway copies them into an SQLite file: before it acknowledges its own, and once a second otherwise. `policy reopen` gets 409, with the ids, while the shard lacks such an entry and still has an older row or the approval.
+An import records the backup's position, so a delete and a later put that the backup holds are no finding. `--accept-revived` reopens anyway, as after a mistaken delete.
+
+The copy changes no document, so none of the six losses above can recur. Its worst fault is a wrong refusal. The case that was deleted and saved again is refused until it is saved once more, because its restored texts were deleted.
+
+| Option | Why not |
+|---|---|
+| Each gateway records the requests that it serves | The reopening gateway would lack the others' deletes, and a case deletion names no ids |
+| Copy only once a second | A delete just before the loss would be missed. That is the usual test, and a likely accident. |
+| Derive the history from dead rows | An erasure removes their ids |
+| Make revived documents private by itself | It would hide the first half of a lost replacement, and deleted texts would still be served within the bank |
+
+**Revocations** are final, so they are repeated without asking: the gateway's copy of the policy now holds them. That needs no feature level. The copy already kept later restrictions of the policy.
+
+**Cost.** COST_PLACEHOLDER
+Each removed document takes 20 bytes for ever in its shard and on each gateway. A reopening after a loss hashes the live ids of each shard that has lost a removal. A gateway also reads the tokens' revision once a second.
+
+**Still open.** If every gateway loses its disk with the nodes, the remaining inputs equal those of a site that never had the delete, so no fix is possible. The copy is also empty before the finalisation and after a change of the shard count.
+A lost put that only changed a text or its metadata is not recorded: that would be a copy of every write.
+
+**Tests.** `tests/backup/test_revived_items.py`. The expected failure is `test_delete_after_the_backup_survives_the_loss_of_the_gateways_too` in `tests/backup/test_restore_limits.py`.

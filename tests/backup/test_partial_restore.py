@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from tenbridge.errors import ConflictError
 from tenbridge.protocol.backup import ShardEntries, encode_frame, read_frames
 from tenbridge.protocol.documents import decode_document
 from tests.backup.test_running_restore import (
@@ -15,9 +16,13 @@ from tests.backup.test_running_restore import (
     read_state,
     rewrite_pages,
 )
+from tests.formats import content
+from tests.formats.support import extract_archive, start_stored_cluster
 from tests.process.support import create_cluster
 from tests.records.support import create_legacy_lines
+from tests.support import wait_until
 from tests.support.commands import run_command
+from tests.watches.support import create_watch, list_events
 
 SUFFIXES = ("", "#chunk=2", "#chunk=3", "#chunk=4")
 IMPORTED_CHUNKS = {"whole": (0, 1, 2, 3), "first": (0,), "start": (0, 1), "gap": (0, 1, 3), "end": (2, 3)}
@@ -83,3 +88,43 @@ def test_installed_backup_links_a_legacy_chunk_that_precedes_its_row(start_clust
     cluster.wait_until_healthy()
     loader.put_document("row", "withdrawn", private=True)
     assert read_state(loader, ["row", "row#2"]) == {"row": ("withdrawn", True)}
+
+
+def test_discard_replaces_the_watches_and_continues_the_events(cluster, tmp_path):
+    (admin, loader), analyst, path = create_clients(cluster), cluster.create_client(), tmp_path / "backup"
+    watch = create_watch(analyst, terms=["saved"])
+    loader.put_document("first", "saved")
+    wait_until(lambda: list_events(analyst, watch))
+    admin.create_backup(path)
+    empty_nodes(cluster, NODE)
+    admin.accept_data_loss()
+    admin.change_policy(reopen=True)
+    other_watch = create_watch(analyst, terms=["other"])
+    # A watch alone makes the shard diverge.
+    with pytest.raises(ConflictError, match="documents and watches"):
+        admin.restore_backup(path)
+    loader.put_document("discarded", "other")
+    wait_until(lambda: list_events(analyst, other_watch))
+    cursor = analyst.list_watch_events().next_cursor
+
+    assert not admin.restore_backup(path, discard_shards=[0]).omits_watches
+    admin.change_policy(reopen=True)
+    assert [each.watch_id for each in analyst.list_watches()] == [watch.watch_id]
+    loader.put_document("second", "saved")
+    assert [each.id for each in wait_until(lambda: analyst.list_watch_events(cursor).events)] == ["second"]
+    assert [each for _, each in list_events(analyst, watch, other_watch)] == ["first", "second"]
+
+
+def test_restore_before_the_finalisation_says_that_it_omits_the_watches(start_cluster, tmp_path):
+    cluster = start_cluster(settings=content.SETTINGS, **content.RESTORED_TOPOLOGY)
+    stored_directory = extract_archive("restored-3.tar.xz", tmp_path / "stored")
+    start_stored_cluster(cluster, stored_directory)
+    analyst = cluster.create_client()
+    watch = analyst.create_watch(terms=["word"])
+    path = stored_directory / content.BACKUP_FILE
+    # Without positions, the shards count as diverged.
+    rewrite_pages(path, lambda page: replace(page, next_cursor=page.next_cursor and "earlier"))
+    arguments = (path, "--discard-shard", 0, "--discard-shard", 1)
+    output = run_command("backup", "restore", *arguments, "--directory", cluster.directory).stdout
+    assert "kept its own watches and events, and LACKS" in output
+    assert [each.watch_id for each in analyst.list_watches()] == [watch.watch_id]

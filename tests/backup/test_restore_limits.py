@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from tenbridge.errors import TenbridgeError
+from tenbridge.errors import ConflictError, TenbridgeError
 from tenbridge.storage.record_file import RECORD_FILE
 from tests.backup.support import wait_for_saved_position
 from tests.backup.test_generations import NODES, copy_disk, install_disk
@@ -87,14 +87,17 @@ def test_backup_that_waits_for_a_rolled_back_shard_is_refused(start_cluster, tmp
     assert not (tmp_path / "backup").exists()
 
 
-@pytest.mark.xfail(reason="only the lost nodes held the delete", strict=True, raises=AssertionError)
-def test_delete_after_the_backup_survives_a_restore_and_reopening(cluster, tmp_path):
+@pytest.mark.xfail(reason="only the lost disks held the delete", strict=True, raises=AssertionError)
+def test_delete_after_the_backup_survives_the_loss_of_the_gateways_too(cluster, tmp_path):
     cluster.create_client(role="loader").delete_document("report")
-    cluster.wipe(NODE)
+    cluster.wipe(NODE, GATEWAY)
     run_command("cluster", "restore", tmp_path / "backup", "--directory", cluster.directory)
+    cluster.start()
     cluster.wait_until_healthy()
-    cluster.create_client(role="admin").change_policy(reopen=True)
-    assert read_texts(cluster.create_client(), "report") == [None]
+    admin = cluster.create_client(role="admin")
+    with suppress(ConflictError):
+        admin.change_policy(reopen=True)
+    assert admin.get_policy().closed_reason or read_texts(cluster.create_client(), "report") == [None]
 
 
 @pytest.mark.xfail(reason="no disk of the site knows of the later writes", strict=True, raises=AssertionError)

@@ -4,6 +4,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from tenbridge.errors import ConflictError
 from tenbridge.protocol.backup import ShardEntries
 from tenbridge.protocol.documents import compute_shard, decode_document
 from tests.backup.test_running_restore import empty_nodes, rewrite_pages
@@ -139,3 +140,30 @@ def test_finalisation_hides_the_documents_with_a_flag_in_their_metadata(start_cl
         for each in loader.read_documents(list(metadata_by_id))
     }
     assert stored == {each: ("word", metadata, None) for each, metadata in metadata_by_id.items()}
+
+
+def test_api_acknowledges_no_write_that_leaves_an_unmarked_chunk(start_cluster, tmp_path):
+    cluster = start_cluster(settings=content.SETTINGS, **content.RESTORED_TOPOLOGY)
+    cases = {"row": "A", "row#2": "A", "INV": "A", "INV#2": "B", "note": "A", "note#2": None}
+    documents = (
+        {"id": each, "text": "word", "metadata": {"case_id": case_id}} for each, case_id in cases.items()
+    )
+    store_unmarked_documents(cluster, tmp_path / "backup", documents)
+    loader = cluster.create_client(role="loader")
+    loader.delete_document("note")
+    cluster.create_client(role="loader", keep_unmarked_chunks=True).put_document("row", "kept")
+    for write in (
+        lambda: loader.put_document("row", "withdrawn", private=True),
+        lambda: loader.put_documents([{"id": "row", "text": "new"}]),
+        lambda: loader.delete_documents(["row", "note"]),
+        lambda: loader.delete_document("row"),
+    ):
+        with pytest.raises(ConflictError, match="the write is applied") as refusal:
+            write()
+        assert refusal.value.fields["unmarked_ids"] == ["row#2"]
+    loader.delete_documents(["row", "row#2"])
+    # A put marks a document as a record of its own.
+    loader.put_documents(
+        {"id": each, "text": "word", "metadata": {"case_id": "B"}} for each in ("INV", "INV#2")
+    )
+    assert find_hit_ids(cluster.create_client(), "word") == ["INV", "INV#2", "note#2"]

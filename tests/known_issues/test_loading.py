@@ -3,13 +3,8 @@
 from contextlib import suppress
 
 import pytest
-from msgspec import msgpack
-from msgspec.structs import replace
 
 from tenbridge.errors import ConflictError, InvalidRequestError
-from tenbridge.protocol.backup import ShardEntries
-from tenbridge.protocol.documents import Document
-from tests.backup.test_running_restore import rewrite_pages
 from tests.known_issues.support import SETTINGS, SINGLE_NODE, KnownIssueError, detect_known_issue
 from tests.loading.memory_site import MemorySite, create_chunks
 from tests.loading.support import read_file, write_file
@@ -52,30 +47,6 @@ def test_first_releases_file_is_found_through_another_directory(tmp_path):
     site.load_paths(path, default_flag=True)
     with detect_known_issue():
         assert site.list_contents() == [("secret", True)]
-
-
-@pytest.mark.xfail(reason="the chunk equals a row of its own", raises=KnownIssueError, strict=True)
-def test_api_deletes_an_unmarked_chunk_with_its_row(start_cluster, tmp_path):
-    source, target = (start_cluster(settings=SETTINGS, sites=1, **SINGLE_NODE) for _ in range(2))
-    lines = [{"id": each, "text": "text", "metadata": {"case_id": "A"}} for each in ("note", "note#2")]
-    source.create_client(role="loader").put_documents(lines)
-    source.create_client(role="admin").create_backup(tmp_path / "backup")
-    chunk = Document("note#2", "text", b'{"case_id":"A"}')
-    stored_record, unmarked_record = (msgpack.encode(replace(chunk, is_chunk=each)) for each in (False, None))
-
-    def remove_marker(page):
-        if not isinstance(section := page.content, ShardEntries):
-            return page
-        entries = [(key, value.replace(stored_record, unmarked_record)) for key, value in section.entries]
-        return replace(page, content=replace(section, entries=entries))
-
-    rewrite_pages(tmp_path / "backup", remove_marker)
-    target.create_client(role="admin").restore_backup(tmp_path / "backup")
-    loader = target.create_client(role="loader")
-    assert [each.is_chunk for each in loader.read_documents(["note#2"])] == [None]
-    loader.delete_document("note")
-    with detect_known_issue():
-        assert not loader.read_documents(["note#2"])
 
 
 @pytest.mark.xfail(reason="an OCR layer lies under a picture too", raises=KnownIssueError, strict=True)

@@ -136,7 +136,7 @@ def delete_documents(
             stored_ids = {each.id for each in client.read_documents(filter(_is_valid_id, all_ids))}
     pending_writes = _open_pending_writes(connection)
     wrap_call = pending_writes.record_call if pending_writes else nullcontext
-    with connection.open_gateway("loader", wrap_call=wrap_call) as client:
+    with connection.open_gateway("loader", wrap_call=wrap_call, keep_unmarked_chunks=True) as client:
         # A case deletion needs all shards too, so this lookup waits as long.
         case_spellings = _find_case_spellings(client, case_ids, all_ids) if case_ids else []
         paths = {each.path for each in spellings}

@@ -210,7 +210,10 @@ def load_files(
     with ExitStack() as stack:
         pending_writes = None if dry_run else PendingWrites(connection.identify_gateway())
         wrap_call = pending_writes.record_call if pending_writes else nullcontext
-        client = stack.enter_context(connection.open_gateway("loader", wrap_call=wrap_call))
+        # The loader refuses a row with an unmarked chunk itself, unless --legacy-chunks decides.
+        client = stack.enter_context(
+            connection.open_gateway("loader", wrap_call=wrap_call, keep_unmarked_chunks=True)
+        )
         if pending_writes:
             pending_writes.cancel_abandoned_writes(client)
         record_rejection = stack.enter_context(_collect_rejections(errors, rejects))

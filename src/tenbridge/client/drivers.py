@@ -51,15 +51,23 @@ class BaseClient:
         read_retry_timeout_s: float = 5,
         write_retry_timeout_s: float = 120,
         wrap_call: CallWrapper = nullcontext,
+        keep_unmarked_chunks: bool = False,
     ) -> None:
         """`url` is one server or a list of equivalent ones. `ca_file` replaces the system's trust roots.
 
         `timeout_s` limits the silence within one attempt. A call tries every server once, and then
         repeats that until its retry timeout has passed. `wrap_call` returns a context around all attempts.
+        With `keep_unmarked_chunks`, a write of `ID` succeeds although an `ID#N` of release 0.1.0 remains.
         """
         urls = [url] if isinstance(url, str) else url
         self._session = Session(
-            urls, token, timeout_s, read_retry_timeout_s, write_retry_timeout_s, wrap_call
+            urls,
+            token,
+            timeout_s,
+            read_retry_timeout_s,
+            write_retry_timeout_s,
+            wrap_call,
+            keep_unmarked_chunks,
         )
         try:
             self._ssl_context = ssl.create_default_context(cafile=ca_file)

@@ -33,6 +33,7 @@ from tenbridge.errors import (
 )
 from tenbridge.limits import MAX_BODY_BYTES
 from tenbridge.protocol.api import CancellationRequest, CancellationResponse, is_cancellable_path
+from tenbridge.protocol.chunk_ids import UNMARKED_CHUNKS_HEADER
 
 logger = logging.getLogger(__name__)
 
@@ -141,6 +142,7 @@ class Session:
         read_retry_timeout_s: float,
         write_retry_timeout_s: float,
         wrap_call: CallWrapper = nullcontext,
+        keep_unmarked_chunks: bool = False,
     ) -> None:
         if not urls:
             raise ConfigurationError("url=[] must list at least one server")
@@ -163,6 +165,7 @@ class Session:
         self._abandoned_writes = AbandonedWrites()
         self._token = token
         self._wrap_call = wrap_call
+        self._keeps_unmarked_chunks = keep_unmarked_chunks
         self.read_retry_timeout_s = read_retry_timeout_s
         self._write_retry_timeout_s = write_retry_timeout_s
 
@@ -299,6 +302,8 @@ class Session:
         headers = {"Authorization": f"Bearer {self._token}", "Content-Type": call.content_type}
         if call.idempotency_key is not None:
             headers["Idempotency-Key"] = call.idempotency_key
+            if self._keeps_unmarked_chunks:
+                headers[UNMARKED_CHUNKS_HEADER] = "keep"
         try:
             request = httpx.Request(call.method, url, content=call.body, headers=headers)
         except httpx.InvalidURL as error:

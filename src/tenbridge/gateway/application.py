@@ -37,6 +37,7 @@ from tenbridge.operations.reloading import Reloader
 from tenbridge.placement.following import PlacementFollower
 from tenbridge.protocol.admin_api import AuditQuery
 from tenbridge.protocol.audit import AuditChunk
+from tenbridge.protocol.removals import RevivalReport
 from tenbridge.protocol.status import ProcessFigures
 from tenbridge.rollout.signing import Verifier
 from tenbridge.service import TaskSet
@@ -83,16 +84,25 @@ class GatewayProcess(ABC):
         auditor = SearchAuditor(msgspec.structs.replace(config, pseudonym_key=pseudonym_key))
         search_routes = SearchRoute(engine, metrics, auditor).list_routes()
         admin_routes = AdminRoutes(
-            config, network, site, self.named_tokens, self.expire_tokens, self.save_policy_copy, audit
+            config,
+            network,
+            site,
+            self.named_tokens,
+            self.expire_tokens,
+            self.save_policy_copy,
+            self.find_revived_items,
+            audit,
         )
         routes = [
             *(replace(route, count_refusal=count_search_error, is_read_only=True) for route in search_routes),
             *admin_routes.list_routes(),
             *ConsoleRoutes(network, consortium).list_routes(),
             *AuditRoutes(config.name, self.query_audit, site).list_routes(),
-            *DocumentRoutes(site, consortium.settings.lease_duration_s, large_budget).list_routes(),
+            *DocumentRoutes(
+                site, consortium.settings.lease_duration_s, large_budget, self.copy_removals
+            ).list_routes(),
             *LoadLookupRoutes(site, pseudonym_key).list_routes(),
-            *AccessRequestRoutes(network, audit, versions).list_routes(),
+            *AccessRequestRoutes(network, audit, versions, self.copy_removals).list_routes(),
             *WatchRoutes(network, auditor).list_routes(),
             *FeedbackRoute(site, auditor).list_routes(),
             *ErasureRoute(site, audit).list_routes(),
@@ -128,6 +138,14 @@ class GatewayProcess(ABC):
     @abstractmethod
     async def save_policy_copy(self) -> None:
         """Return once the gateway's copy has every committed change of the policy."""
+
+    @abstractmethod
+    async def copy_removals(self, shard: int) -> None:
+        """See `RemovalWitness.copy_removals`."""
+
+    @abstractmethod
+    async def find_revived_items(self, accepts_items: bool) -> RevivalReport:
+        """See `RemovalWitness.find_revived_items`."""
 
     @abstractmethod
     async def query_audit(self, query: AuditQuery) -> AuditChunk:

@@ -8,7 +8,10 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, TypeVar
 
+import msgspec
+
 from tenbridge.errors import UnavailableError
+from tenbridge.protocol.data_loss import EntryId
 from tenbridge.protocol.removals import Removal, RemovalPosition
 from tenbridge.service import FALLBACK_INTERVAL_S, TaskSet
 
@@ -25,7 +28,7 @@ _SCHEMA = """
 PRAGMA journal_mode = WAL;
 PRAGMA synchronous = NORMAL;
 CREATE TABLE IF NOT EXISTS removals (
-    shard INTEGER, term INTEGER, log_index INTEGER, kind TEXT, digests BLOB,
+    shard INTEGER, term INTEGER, log_index INTEGER, leader_id INTEGER, kind TEXT, digests BLOB,
     PRIMARY KEY (shard, term, log_index, kind)
 ) WITHOUT ROWID;
 """
@@ -42,7 +45,7 @@ class RemovalFile:
         self._executor = ThreadPoolExecutor(1, "removals")
         self._connection: sqlite3.Connection | None = None
         self._last_positions: dict[int, RemovalPosition] = {}
-        self._unsaved_rows: list[tuple[int, int, int, str, bytes]] = []
+        self._unsaved_rows: list[tuple[Any, ...]] = []
         self._save_lock = asyncio.Lock()
         self._save_event = asyncio.Event()
         tasks.run_periodically(self._save_rows, FALLBACK_INTERVAL_S, "save the removals", self._save_event)
@@ -58,18 +61,15 @@ class RemovalFile:
     def add_removals(self, shard: int, removals: list[Removal]) -> None:
         """`removals` must follow the result of `read_last_position`."""
         if removals:
-            self._unsaved_rows += [
-                (shard, each.term, each.log_index, each.kind, each.digests) for each in removals
-            ]
+            self._unsaved_rows += [(shard, *msgspec.structs.astuple(each)) for each in removals]
             if shard in self._last_positions:
                 self._last_positions[shard] = removals[-1].term, removals[-1].log_index
             self._save_event.set()
 
-    async def read_first_indexes(self, shard: int) -> dict[int, int]:
+    async def read_first_entries(self, shard: int) -> list[EntryId]:
         await self._save_rows()
-        return dict(
-            await self._query("SELECT term, min(log_index) FROM removals WHERE shard = ? GROUP BY 1", shard)
-        )
+        statement = "SELECT term, min(log_index), leader_id FROM removals WHERE shard = ? GROUP BY 1"
+        return [EntryId(*row) for row in await self._query(statement, shard)]
 
     async def read_pages(self, shard: int, last_indexes: Mapping[int, int]) -> AsyncIterator[list[Removal]]:
         """Yield the removals that follow the given index in each term."""
@@ -79,14 +79,14 @@ class RemovalFile:
             page: list[Removal] = []
             byte_count = 0
             for term, last_index in list(pending_indexes.items()):
-                for log_index, kind, digests in connection.execute(
-                    "SELECT log_index, kind, digests FROM removals "
+                for log_index, leader_id, kind, digests in connection.execute(
+                    "SELECT log_index, leader_id, kind, digests FROM removals "
                     "WHERE shard = ? AND term = ? AND log_index > ? ORDER BY 1",
                     (shard, term, last_index),
                 ):
                     if byte_count >= PAGE_BYTES and log_index != pending_indexes[term]:
                         return page
-                    page.append(Removal(term, log_index, kind, digests))
+                    page.append(Removal(term, log_index, leader_id, kind, digests))
                     byte_count += len(digests) + _REMOVAL_OVERHEAD_BYTES
                     pending_indexes[term] = log_index
                 del pending_indexes[term]
@@ -106,7 +106,7 @@ class RemovalFile:
     async def _save_rows(self) -> None:
         async with self._save_lock:
             if rows := self._unsaved_rows[:]:
-                statement = "INSERT OR IGNORE INTO removals VALUES (?, ?, ?, ?, ?)"
+                statement = "INSERT OR IGNORE INTO removals VALUES (?, ?, ?, ?, ?, ?)"
                 await self._run(lambda connection: connection.executemany(statement, rows).close())
                 del self._unsaved_rows[: len(rows)]
 

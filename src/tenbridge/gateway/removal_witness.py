@@ -6,12 +6,12 @@ never changes a document (journal/bugs/restore-revives-deletes.md).
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Callable, Mapping
+from collections.abc import Awaitable, Callable, Mapping
 from contextlib import suppress
 from pathlib import Path
 
 from tenbridge.clock import read_clock
-from tenbridge.errors import TenbridgeError, UnavailableError
+from tenbridge.errors import TenbridgeError, UnavailableError, UnsupportedMethodError
 from tenbridge.gateway.removal_file import RemovalFile
 from tenbridge.protocol.data_loss import EntryId
 from tenbridge.protocol.removals import (
@@ -19,7 +19,6 @@ from tenbridge.protocol.removals import (
     FIND_REVIVED_ITEMS,
     MAX_REVIVED_ITEMS,
     READ_REMOVALS,
-    REMOVALS_LEVEL,
     RemovalsRequest,
     RetentionRequest,
     RevivalReport,
@@ -33,6 +32,8 @@ POLL_INTERVAL_S = 1.0
 REMOVAL_TIMEOUT_S = 1.0
 CHECK_TIMEOUT_S = 30.0
 
+RemovalCopier = Callable[[int], Awaitable[None]]
+
 
 class RemovalWitness:
     """`read_positions` returns the newest committed entries that the gateway has seen."""
@@ -41,12 +42,10 @@ class RemovalWitness:
         self,
         directory: Path,
         site: SiteClient,
-        read_level: Callable[[], int],
         read_positions: Callable[[], Mapping[int, EntryId]],
         tasks: TaskSet,
     ) -> None:
         self._site = site
-        self._read_level = read_level
         self._read_positions = read_positions
         self._file = RemovalFile(directory / f"removals-{site.entry.shard_count}.sqlite", tasks)
         self._locks: defaultdict[int, asyncio.Lock] = defaultdict(asyncio.Lock)
@@ -71,10 +70,10 @@ class RemovalWitness:
 
     async def _check_shard(self, shard: int, accepts_items: bool) -> list[RevivalReport]:
         await self._copy_shard(shard)
-        if not (first_indexes := await self._file.read_first_indexes(shard)):
+        if not (first_entries := await self._file.read_first_entries(shard)):
             return []
         retained_indexes = await self._site.call_leader(
-            shard, FIND_RETAINED_INDEXES, RetentionRequest(shard, first_indexes), CHECK_TIMEOUT_S
+            shard, FIND_RETAINED_INDEXES, RetentionRequest(shard, first_entries), CHECK_TIMEOUT_S
         )
         reports = []
         async for removals in self._file.read_pages(shard, retained_indexes):
@@ -87,7 +86,7 @@ class RemovalWitness:
     async def _poll_shards(self) -> None:
         async def poll_shard(item: tuple[int, EntryId]) -> None:
             shard, entry = item
-            if self._read_level() >= REMOVALS_LEVEL and self._polled_entries.get(shard) != entry:
+            if self._polled_entries.get(shard) != entry:
                 await self._copy_shard(shard)
                 self._polled_entries[shard] = entry
 
@@ -95,8 +94,6 @@ class RemovalWitness:
 
     async def _copy_shard(self, shard: int) -> None:
         """Concurrent callers share one copy."""
-        if self._read_level() < REMOVALS_LEVEL:
-            return
         call_time = read_clock()
         async with self._locks[shard]:
             while self._copy_times.get(shard, -1.0) <= call_time:
@@ -104,6 +101,9 @@ class RemovalWitness:
                 request = RemovalsRequest(shard, await self._file.read_last_position(shard))
                 try:
                     page = await self._site.call_leader(shard, READ_REMOVALS, request, REMOVAL_TIMEOUT_S)
+                except UnsupportedMethodError:
+                    # A leader of release 0.2.0 means that the site has not finalised, and records nothing.
+                    return
                 except TenbridgeError as error:
                     raise UnavailableError(
                         f"shard={shard} did not list its removals: {error.detail}"

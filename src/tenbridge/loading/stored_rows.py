@@ -8,7 +8,7 @@ from tenbridge.loading.documents import Content, InputRow, encode_json
 from tenbridge.loading.identifiers import normalize_case_id
 from tenbridge.loading.options import CASE_FIELD
 from tenbridge.protocol.api import StoredDocument
-from tenbridge.protocol.chunk_ids import get_parent_id, get_record_chunk_id
+from tenbridge.protocol.chunk_ids import get_parent_id, get_record_chunk_id, has_chunk_number_and_case
 
 
 class StoredRows:
@@ -50,12 +50,9 @@ def is_marked_chunk(document: StoredDocument) -> bool:
 
 
 def may_be_unmarked_chunk(document: StoredDocument) -> bool:
-    """Release 0.1.0 numbered chunks from 2, and gave each its row's case or else the row's id as a case."""
-    if document.is_chunk is not None or (parent_id := get_parent_id(document.id)) is None:
-        return False
-    digits = document.id[len(parent_id) + 1 :]
-    has_case = document.metadata.get(CASE_FIELD) not in (None, document.id)
-    return has_case and digits != "1" and not digits.startswith("0")
+    return document.is_chunk is None and has_chunk_number_and_case(
+        document.id, document.metadata.get(CASE_FIELD)
+    )
 
 
 def get_stored_case_id(document: StoredDocument) -> str | None:

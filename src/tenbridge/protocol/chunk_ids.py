@@ -8,6 +8,8 @@ CHUNK_MARKER = "#chunk="
 CHUNK_SEPARATOR = "#"
 # The `source` of a legacy split row without a case. Its `metadata.case_id` names the row, and no case.
 OWN_CASE_SOURCE = "row"
+# With the value "keep", a write succeeds although documents remain that may be its record's unmarked chunks.
+UNMARKED_CHUNKS_HEADER = "X-Unmarked-Chunks"
 
 
 def get_record_chunk_id(record_id: str, index: int) -> str:
@@ -35,3 +37,11 @@ def get_parent_id(document_id: str) -> str | None:
     """Return the id of the row that `document_id` may be a legacy chunk of."""
     parent_id, _, digits = document_id.rpartition(CHUNK_SEPARATOR)
     return parent_id if parent_id and digits.isascii() and digits.isdigit() else None
+
+
+def has_chunk_number_and_case(document_id: str, case_id: object) -> bool:
+    """Release 0.1.0 numbered chunks from 2, and gave each its row's case or else the row's id as a case."""
+    if (parent_id := get_parent_id(document_id)) is None:
+        return False
+    digits = document_id[len(parent_id) + 1 :]
+    return case_id not in (None, document_id) and digits != "1" and not digits.startswith("0")

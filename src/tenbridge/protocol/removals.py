@@ -7,6 +7,7 @@ from typing import Literal
 
 from msgspec import Struct
 
+from tenbridge.protocol.data_loss import EntryId
 from tenbridge.protocol.method import Caller, Method
 
 REMOVALS_LEVEL = 2
@@ -26,6 +27,7 @@ class Removal(Struct, frozen=True, array_like=True, gc=False):
 
     term: int
     log_index: int
+    leader_id: int
     kind: RemovalKind
     digests: bytes
 
@@ -45,12 +47,12 @@ class RemovalsPage(Struct, frozen=True):
 
 
 class RetentionRequest(Struct, frozen=True):
-    """`first_indexes` has the log index of the caller's first removal in each term."""
+    """`first_entries` has the entry of the caller's first removal in each term."""
 
     since_level = REMOVALS_LEVEL
 
     shard: int
-    first_indexes: dict[int, int]
+    first_entries: list[EntryId]
 
 
 class RevivalRequest(Struct, frozen=True):

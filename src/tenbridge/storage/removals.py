@@ -3,6 +3,7 @@
 import struct
 import sys
 from collections.abc import Iterable
+from functools import cache
 
 from tenbridge.protocol.data_loss import EntryId
 from tenbridge.protocol.documents import hash_document_id
@@ -28,6 +29,8 @@ def record_removal(store: DocumentStore, kind: RemovalKind, ids: Iterable[bytes]
 
 def record_private_puts(store: DocumentStore, ids: list[bytes]) -> None:
     """Call it before saving `ids` as private. Only those that replace a shared document remove anything."""
+    if not ids:
+        return
     rows = zip(ids, store.find_live_rows(ids), strict=True)
     is_shared = store.shared_rows.is_live
     record_removal(store, "private", (each for each, row in rows if row is not None and is_shared(row)))
@@ -39,23 +42,25 @@ def record_backup_entry(store: DocumentStore, entry: EntryId | None) -> None:
         store.write_value(_BACKUP_ENTRY_VALUE, (entry.term, entry.log_index) if entry else (0, 0))
 
 
-def read_removals(store: DocumentStore, last_position: RemovalPosition) -> RemovalsPage:
+def read_removals(store: DocumentStore, history: TermHistory, last_position: RemovalPosition) -> RemovalsPage:
     """A page ends between two log entries."""
     removals: list[Removal] = []
-    byte_count = 0
+    byte_count, find_last_entry = 0, cache(history.find_last_entry)
     for key, digests in store.scan_items(_REMOVAL, _KEY.pack(*last_position, len(_KINDS))):
         term, log_index, kind_number = _KEY.unpack(key)
         is_full = len(removals) >= MAX_PAGE_REMOVALS or byte_count >= MAX_PAGE_BYTES
         if is_full and (term, log_index) != (removals[-1].term, removals[-1].log_index):
             return RemovalsPage(removals, is_last=False)
-        removals.append(Removal(term, log_index, _KINDS[kind_number], digests))
+        leader_id = entry.leader_id if (entry := find_last_entry(term)) else 0
+        removals.append(Removal(term, log_index, leader_id, _KINDS[kind_number], digests))
         byte_count += len(digests)
     return RemovalsPage(removals, is_last=True)
 
 
-def find_logged_index(history: TermHistory, term: int) -> int:
-    """Return the last index of `term` in the shard's own history, or 0."""
-    return entry.log_index if (entry := history.find_last_entry(term)) else 0
+def find_logged_index(history: TermHistory, term: int, leader_id: int) -> int:
+    """Return the last index of `term` in the shard's own history, or 0. Rolled-back disks reuse a term."""
+    entry = history.find_last_entry(term)
+    return entry.log_index if entry and entry.leader_id == leader_id else 0
 
 
 def find_imported_index(store: DocumentStore, term: int) -> int:

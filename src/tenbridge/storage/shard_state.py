@@ -89,6 +89,7 @@ from tenbridge.storage.records import (
     prepare_deletion,
     prepare_put,
 )
+from tenbridge.storage.removals import record_private_puts, record_removal
 from tenbridge.storage.row_table import RowTable
 from tenbridge.storage.shard_recovery import ShardRecovery
 from tenbridge.storage.term_history import TermHistory
@@ -420,6 +421,7 @@ class ShardState:
                 self.access_requests.end_filtered_requests(
                     dict(zip(command.ids, command.records, strict=True))
                 )
+            record_private_puts(self.store, [command.ids[index] for index in command.private_indexes])
             result = self.store.put_documents(command.ids, command.records, command.private_indexes, features)
             self.access_requests.handle_puts(command, compares_records=compares_records)
             self.on_records(result, command.records)
@@ -507,7 +509,8 @@ class ShardState:
             deleted_ids = list_whole_records(self.store, deleted_ids)
         else:
             mark_deleted_documents(deleted_ids, self.store, is_case_deletion=bool(command.case_ids))
-        self._delete_documents(deleted_ids)
+        # Only the removal of partial records still proposes the base command, and no client has asked for it.
+        self._delete_documents(deleted_ids, is_requested=deletes_records)
         self.access_requests.end_requests(command.ids, "document_deleted")
         return kept_indexes
 
@@ -534,7 +537,8 @@ class ShardState:
         self.watches.import_entries(command.backup_id, command.watch_entries)
         return True
 
-    def _delete_documents(self, ids: list[bytes]) -> None:
+    def _delete_documents(self, ids: list[bytes], *, is_requested: bool = True) -> None:
+        record_removal(self.store, "deleted", ids if is_requested else ())
         self.hidden_records.add_ids(ids)
         self.store.delete_documents(ids)
         self.access_requests.end_requests(ids, "document_deleted")
@@ -569,6 +573,7 @@ class ShardState:
                 control.close_site(loss, time_ms)
             case ChangeRecoveryCommand(action):
                 if self.recovery.change_state(command) and action == "discard":
+                    self.watches.discard_entries()
                     # Expire the keys of the discarded writes, so that no retry reports a lost effect.
                     self.store.keep_results(control.key_epoch)
                     control.key_epoch, self.key_epoch_start_time = control.key_epoch + 2, read_clock()

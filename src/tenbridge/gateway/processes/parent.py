@@ -81,7 +81,7 @@ class ParentGateway(GatewayProcess):
         self._policy_witness = PolicyWitness(config.data_directory, self.site, self.tasks)
         positions = PositionWitness(config.data_directory, self.site, self._policy_witness, self.tasks)
         self._removal_witness = RemovalWitness(
-            config.data_directory, self.site, lambda: level_file.level, positions.get_positions, self.tasks
+            config.data_directory, self.site, positions.get_positions, self.tasks
         )
         webhook = WebhookSender(config.webhook, self.site, self.registry, self.tasks)
         WatchPoller(self.network, self.versions, webhook, self.tasks)

@@ -17,6 +17,7 @@ from tenbridge.audit.log import AuditRecorder
 from tenbridge.clock import read_clock
 from tenbridge.errors import InvalidRequestError, PermissionDeniedError, TenbridgeError, UnavailableError
 from tenbridge.gateway.parsing import MAX_LINE_BYTES
+from tenbridge.gateway.removal_witness import RemovalCopier
 from tenbridge.gateway.search.versions import VersionTracker
 from tenbridge.gateway.writes.bodies import MAX_SMALL_BODY_BYTES, WriteAdmission
 from tenbridge.gateway.writes.calls import commit_request
@@ -57,7 +58,10 @@ LIST_TIMEOUT_S = 2.0
 
 
 class AccessRequestRoutes:
-    def __init__(self, network: Network, audit: AuditRecorder, versions: VersionTracker) -> None:
+    def __init__(
+        self, network: Network, audit: AuditRecorder, versions: VersionTracker, copy_removals: RemovalCopier
+    ) -> None:
+        self._copy_removals = copy_removals
         self._versions = versions
         self._network = network
         self._audit = audit
@@ -268,6 +272,8 @@ class AccessRequestRoutes:
             kind = "access_declined" if approval is None else "access_approved"
             self._record_event(kind, request, decided, site=decided.requester_site, **audit_fields)
             await self._audit.persist_records(is_deferrable=True)
+            if decided.withdrawn:
+                await self._copy_removals(shard)
             return decided
 
         return create_json_response(await run_to_completion(commit_decision()))

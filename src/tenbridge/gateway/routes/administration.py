@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from datetime import UTC, datetime
 from functools import partial
 
@@ -10,7 +11,7 @@ from aiohttp import web
 
 from tenbridge.audit.log import AuditRecorder
 from tenbridge.config import GatewayConfig
-from tenbridge.errors import ConflictError, UnsupportedMethodError, restore_error
+from tenbridge.errors import ConflictError, UnavailableError, UnsupportedMethodError, restore_error
 from tenbridge.gateway.authentication import READ_TIMEOUT_S, NamedTokens
 from tenbridge.gateway.search.term_policy import PROPAGATION_DELAY_S
 from tenbridge.gateway.writes.bodies import WriteAdmission, WriteRequest
@@ -43,6 +44,7 @@ from tenbridge.protocol.placement import (
     SitePlacement,
 )
 from tenbridge.protocol.policy import ADOPT_SHARING_RULES, READ_POLICY, ShardPolicy, SitePolicy, StoredToken
+from tenbridge.protocol.removals import RevivalReport
 from tenbridge.security.tokens import NAMED_PREFIX, create_secret, hash_token
 from tenbridge.terms.sharing import check_share_filters
 from tenbridge.transport.network import Network, SiteClient
@@ -81,8 +83,10 @@ class AdminRoutes:
         tokens: NamedTokens,
         expire_tokens: Callable[[], Awaitable[None]],
         save_policy_copy: Callable[[], Awaitable[None]],
+        find_revived_items: Callable[[bool], Awaitable[RevivalReport]],
         audit: AuditRecorder,
     ) -> None:
+        self._find_revived_items = find_revived_items
         self._site = site
         self._tokens = tokens
         self._expire_tokens = expire_tokens
@@ -153,6 +157,7 @@ class AdminRoutes:
         if "excluded_terms" in recorded:
             recorded["excluded_term_count"] = len(recorded.pop("excluded_terms"))
         await self._record_change("policy_change", request, is_deferrable=is_deferrable, change=recorded)
+        change = msgspec.structs.replace(change, accept_revived=False)
         outcome = await self._commit_action(write, PolicyUpdate(change, self._network.list_foreign_sites()))
         await self._save_policy_copy()
         if change.default_private is not msgspec.UNSET or change.share_filters is not msgspec.UNSET:
@@ -160,6 +165,23 @@ class AdminRoutes:
         if change.send_terms is not msgspec.UNSET:
             await asyncio.sleep(PROPAGATION_DELAY_S)
         return create_json_response(outcome.policy)
+
+    async def _require_repeated_removals(self, accept_revived: bool) -> None:
+        # The copy has the revocations, which must apply before the suspension of the tokens ends.
+        await self._save_policy_copy()
+        if accept_revived:
+            # A gateway whose disk has failed can still reopen the site.
+            with suppress(UnavailableError):
+                await self._find_revived_items(True)
+        elif (report := await self._find_revived_items(False)).item_count:
+            first_item = report.items[0]
+            raise ConflictError(
+                f"the loss of data has undone {report.item_count} deletes, private flags or withdrawals, "
+                f"such as kind={first_item.kind} id={first_item.id!r}. Repeat them or save those records "
+                "again, after `tenbridge backup restore` or `backup accept-loss`; or pass --accept-revived",
+                revived_count=report.item_count,
+                revived=msgspec.to_builtins(report.items),
+            )
 
     async def reinstate_sharing_rules(self) -> None:
         """Call it before shards that have lost data accept writes, which `default_private` may govern."""
@@ -233,6 +255,7 @@ class AdminRoutes:
         await self._record_change("token_revocation", request, is_deferrable=True, name=name)
         outcome = await self._commit_action(write, TokenRevocation(name))
         await self._expire_tokens()
+        await self._save_policy_copy()
         now = self._tokens.clock.read_latest_time()
         return create_json_response(outcome.token and _describe_token(outcome.token, now))
 

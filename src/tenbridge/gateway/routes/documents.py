@@ -8,6 +8,7 @@ from aiohttp import web
 
 from tenbridge.errors import NotFoundError
 from tenbridge.gateway.parsing import decode_path_id, parse_document_body
+from tenbridge.gateway.removal_witness import RemovalCopier
 from tenbridge.gateway.routes.id_lists import parse_deletion
 from tenbridge.gateway.routes.listing import create_listing_route
 from tenbridge.gateway.routes.lookups import LookupRoutes
@@ -46,9 +47,15 @@ def _read_path_id(request: web.Request) -> str:
 
 
 class DocumentRoutes:
-    def __init__(self, site: SiteClient, lease_duration_s: float, large_budget: Budget | None = None) -> None:
+    def __init__(
+        self,
+        site: SiteClient,
+        lease_duration_s: float,
+        large_budget: Budget | None = None,
+        copy_removals: RemovalCopier | None = None,
+    ) -> None:
         self._site = site
-        self._writer = DocumentWriter(site, lease_duration_s)
+        self._writer = DocumentWriter(site, lease_duration_s, copy_removals)
         self._admission = WriteAdmission(large_budget)
 
     def list_routes(self) -> list[Route]:

@@ -15,6 +15,7 @@ from tenbridge.errors import OverloadedError
 from tenbridge.gateway.parsing import decode_path_id
 from tenbridge.limits import MAX_BODY_BYTES
 from tenbridge.protocol.api import DOCUMENT_PATH_PREFIX, CancellationRequest
+from tenbridge.protocol.chunk_ids import UNMARKED_CHUNKS_HEADER
 from tenbridge.protocol.write_keys import KEY_BYTES, WriteOrigin, derive_key
 from tenbridge.web.authorization import confirm_authorization
 from tenbridge.web.bodies import read_body
@@ -74,6 +75,7 @@ class WriteRequest:
     body: bytes
     digest: bytes
     user: str = ""
+    keeps_unmarked_chunks: bool = False
 
     def derive_key(self, shard: int, chunk_number: int) -> bytes:
         return derive_key(self.digest, shard, chunk_number)
@@ -150,7 +152,8 @@ class WriteAdmission:
             client_key = request.headers.get("Idempotency-Key", "").encode(errors="surrogateescape")
             client_key = client_key or secrets.token_bytes(KEY_BYTES)
             digest = hash_request(client_key, request.method, path, body_hash.digest())
-            yield WriteRequest(body, digest, get_token(request).name)
+            keeps_chunks = request.headers.get(UNMARKED_CHUNKS_HEADER) == "keep"
+            yield WriteRequest(body, digest, get_token(request).name, keeps_chunks)
         finally:
             self._large_budget.release_bytes(large_bytes)
             self._small_budget.release_bytes(small_bytes)

@@ -7,15 +7,16 @@ They are in other shards than their record, so this follows the record's own log
 import asyncio
 import hashlib
 from collections import defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from typing import Protocol
 
 import msgspec
 
+from tenbridge.errors import ConflictError
 from tenbridge.gateway.writes.bodies import WriteRequest
 from tenbridge.gateway.writes.pipeline import gather_calls
 from tenbridge.limits import MAX_LOOKUP_IDS
-from tenbridge.protocol.chunk_ids import get_parent_id
+from tenbridge.protocol.chunk_ids import UNMARKED_CHUNKS_HEADER, get_parent_id, has_chunk_number_and_case
 from tenbridge.protocol.documents import (
     DELETE_LEGACY_CHUNKS,
     FIND_CHUNK_IDS,
@@ -39,18 +40,35 @@ async def find_marked_chunk_ids(
     call_leader: LeaderCaller, shard_count: int, record_ids: list[str]
 ) -> list[str]:
     """Return the ids of the legacy chunks of `record_ids`."""
-    calls = (_find_in_shard(call_leader, shard, record_ids) for shard in range(shard_count))
+    return await _find_chunk_ids(call_leader, shard_count, record_ids, lambda each: bool(each.is_chunk))
+
+
+def _may_be_unmarked_chunk(document: Document) -> bool:
+    return document.is_chunk is None and has_chunk_number_and_case(
+        document.id, msgspec.json.decode(document.metadata).get("case_id")
+    )
+
+
+async def _find_chunk_ids(
+    call_leader: LeaderCaller,
+    shard_count: int,
+    record_ids: list[str],
+    is_selected: Callable[[Document], bool],
+) -> list[str]:
+    calls = (_find_in_shard(call_leader, shard, record_ids, is_selected) for shard in range(shard_count))
     return [each for chunk_ids in await asyncio.gather(*calls) for each in chunk_ids]
 
 
-async def _find_in_shard(call_leader: LeaderCaller, shard: int, record_ids: list[str]) -> list[str]:
+async def _find_in_shard(
+    call_leader: LeaderCaller, shard: int, record_ids: list[str], is_selected: Callable[[Document], bool]
+) -> list[str]:
     candidate_ids = await call_leader(shard, FIND_CHUNK_IDS, LookupRequest(shard, record_ids))
     chunk_ids: list[str] = []
     for start in range(0, len(candidate_ids), MAX_LOOKUP_IDS):
         unread_ids = candidate_ids[start : start + MAX_LOOKUP_IDS]
         while unread_ids:
             reply = await call_leader(shard, READ_DOCUMENTS, LookupRequest(shard, unread_ids))
-            chunk_ids += [each.id for each in reply.documents if each.is_chunk]
+            chunk_ids += [each.id for each in reply.documents if is_selected(each)]
             unread_ids = reply.unread_ids
     return chunk_ids
 
@@ -77,7 +95,11 @@ class LegacyChunkCleanup:
         self._chunk_counts |= chunk_counts
 
     async def delete_chunks(self) -> None:
-        """A retry gets the same ids from its shards, and so derives the same idempotency keys."""
+        """A retry gets the same ids from its shards, and so derives the same idempotency keys.
+
+        Raise ConflictError at the end if a document remains that may be an unmarked chunk.
+        """
+        unmarked_ids: list[str] = []
         ids, origin = sorted(self._chunk_counts), self._write.create_origin(self._shard_count)
         for start in range(0, len(ids), MAX_LOOKUP_IDS):
             chunk_counts = {each: self._chunk_counts[each] for each in ids[start : start + MAX_LOOKUP_IDS]}
@@ -94,8 +116,21 @@ class LegacyChunkCleanup:
                 for shard in range(self._shard_count)
             )
             await self._call_shards(DELETE_LEGACY_CHUNKS, {each.shard: each for each in requests})
+            whole_ids = [each for each, chunk_count in chunk_counts.items() if chunk_count == 1]
+            found_ids = await _find_chunk_ids(
+                self._call_leader, self._shard_count, whole_ids, _may_be_unmarked_chunk
+            )
+            unmarked_ids += found_ids
+            # Their links stay, so that the next write reports them too.
             await self._change_links(
-                [each for each, chunk_count in chunk_counts.items() if chunk_count == 1], is_linked=False
+                set(whole_ids).difference(map(get_parent_id, found_ids)), is_linked=False
+            )
+        if unmarked_ids and not self._write.keeps_unmarked_chunks:
+            raise ConflictError(
+                f"the write is applied, but {len(unmarked_ids)} documents such as id={unmarked_ids[0]!r} "
+                "remain, and may be chunks that release 0.1.0 stored for its records. Delete them if they "
+                f"are; otherwise save them again, or send `{UNMARKED_CHUNKS_HEADER}: keep`",
+                unmarked_ids=sorted(unmarked_ids)[:MAX_LOOKUP_IDS],
             )
 
     async def _change_links(self, ids: Iterable[str], *, is_linked: bool) -> None:

@@ -26,6 +26,7 @@ from tenbridge.gateway.parsing import (
     parse_document_line,
     parse_pair_line,
 )
+from tenbridge.gateway.removal_witness import RemovalCopier
 from tenbridge.gateway.writes.bodies import WriteRequest, list_cancelled_writes
 from tenbridge.gateway.writes.calls import commit_request
 from tenbridge.gateway.writes.legacy_chunks import LegacyChunkCleanup, find_marked_chunk_ids
@@ -102,8 +103,11 @@ async def _send_ids(pipeline: WritePipeline[str], ids: Iterable[str]) -> None:
 class DocumentWriter:
     """Every method is cancelled when its client disconnects, which drops the entries not sent yet."""
 
-    def __init__(self, site: SiteClient, lease_duration_s: float) -> None:
+    def __init__(
+        self, site: SiteClient, lease_duration_s: float, copy_removals: RemovalCopier | None = None
+    ) -> None:
         self._site = site
+        self._copy_removals = copy_removals
         self._shard_count = site.entry.shard_count
         # A write that hides a document is acknowledged only after the lease of a silent replica has expired.
         self._barrier_timeout_s = 2 * lease_duration_s
@@ -156,6 +160,7 @@ class DocumentWriter:
                 shard, key, entry_ids, cancellation_key, write.create_origin(self._shard_count)
             )
             reply = await commit_request(self._site, shard, DELETE_DOCUMENTS, request, self._delete_timeout_s)
+            await self._report_removal(shard)
             cleanup.add_records({entry_ids[index]: 1 for index in reply.linked_indexes})
             for half in _split_entry(key, list(dict.fromkeys(entry_ids))) if reply.needs_split else ():
                 await send_entry(shard, *half)
@@ -192,11 +197,13 @@ class DocumentWriter:
             await add_ids(ids)
             await add_ids(await find_marked_chunk_ids(call_leader, self._shard_count, ids))
         timeout_s = BULK_WRITE_TIMEOUT_S + self._delete_timeout_s
-        calls = (
-            commit_request(self._site, request.shard, DELETE_CASES, request, timeout_s)
-            for request in requests
-        )
-        return sum(await gather_calls(calls))
+
+        async def delete_in_shard(request: DeleteCasesRequest) -> int:
+            document_count = await commit_request(self._site, request.shard, DELETE_CASES, request, timeout_s)
+            await self._report_removal(request.shard)
+            return document_count
+
+        return sum(await gather_calls(map(delete_in_shard, requests)))
 
     async def cancel_write(self, cancellation: CancellationRequest) -> None:
         numbers = [CASE_CHUNK_NUMBER] if cancellation.path == "/v1/deletions" else []
@@ -287,6 +294,10 @@ class DocumentWriter:
                     await pipeline.send_full_chunks()
         return BulkResponse(acknowledged_count, sorted(errors, key=lambda error: error.line))
 
+    async def _report_removal(self, shard: int) -> None:
+        if self._copy_removals is not None:
+            await self._copy_removals(shard)
+
     def _create_cleanup(self, write: WriteRequest) -> LegacyChunkCleanup:
         call_leader = partial(commit_request, self._site, timeout_s=self._delete_timeout_s)
         return LegacyChunkCleanup(call_leader, self._shard_count, write)
@@ -310,9 +321,12 @@ class DocumentWriter:
         request = PutRequest(shard, key, documents, if_exists, cancellation_key, origin)
         await cleanup.link_chunks(documents)
         # Only the shard knows whether a shared put removes chunks, which needs a barrier too.
-        commit_timeout_s = timeout_s if any(each.private for each in documents) else WRITE_TIMEOUT_S / 2
+        is_private = any(each.private for each in documents)
+        commit_timeout_s = timeout_s if is_private else WRITE_TIMEOUT_S / 2
         total_timeout_s = max(timeout_s, commit_timeout_s + self._barrier_timeout_s)
         reply = await commit_request(self._site, shard, PUT_DOCUMENTS, request, total_timeout_s)
+        if is_private:
+            await self._report_removal(shard)
         if reply.linked_indexes:
             # Only a line with `text` can announce legacy chunks.
             counts = {chunks[0].id: len(chunks) == 1 and chunks[0].chunk_count for chunks, _ in puts}

@@ -40,7 +40,7 @@ class _ShardView(NamedTuple):
     get_row_term: Callable[[int], int]
     approved_ids: list[str]
     import_index: int
-    logged_indexes: dict[int, int]
+    logged_indexes: dict[tuple[int, int], int]
     imported_indexes: dict[int, int]
 
 
@@ -54,23 +54,20 @@ class RemovalService:
     async def _read_removals(self, caller: Identity, request: RemovalsRequest) -> RemovalsPage:
         replica = self._shards.get_replica(request.shard)
         replica.require_leadership()
-        return read_removals(replica.state.store, request.last_position)
+        return read_removals(replica.state.store, replica.state.term_history, request.last_position)
 
     async def _find_retained_indexes(self, caller: Identity, request: RetentionRequest) -> dict[int, int]:
         state = (await self._confirm_leader(caller, request.shard)).state
-        return {
-            term: max(
-                find_imported_index(state.store, term),
-                find_logged_index(state.term_history, term)
-                if index > state.recovery.state.import_index
-                else 0,
-            )
-            for term, index in request.first_indexes.items()
-        }
+        retained_indexes = {}
+        for term, log_index, leader_id in request.first_entries:
+            follows_import = log_index > state.recovery.state.import_index
+            logged_index = find_logged_index(state.term_history, term, leader_id) if follows_import else 0
+            retained_indexes[term] = max(find_imported_index(state.store, term), logged_index)
+        return retained_indexes
 
     async def _find_revived_items(self, caller: Identity, request: RevivalRequest) -> RevivalReport:
         state = (await self._confirm_leader(caller, request.shard)).state
-        store, terms = state.store, {each.term for each in request.removals}
+        store, terms = state.store, {(each.term, each.leader_id) for each in request.removals}
         view = _ShardView(
             store.rows,
             store.shared_rows,
@@ -78,8 +75,8 @@ class RemovalService:
             store.get_row_term,
             state.access_requests.list_approved_ids(),
             state.recovery.state.import_index,
-            {term: find_logged_index(state.term_history, term) for term in terms},
-            {term: find_imported_index(store, term) for term in terms},
+            {each: find_logged_index(state.term_history, *each) for each in terms},
+            {term: find_imported_index(store, term) for term, _ in terms},
         )
         return await asyncio.to_thread(_create_report, view, request.removals)
 
@@ -121,7 +118,7 @@ def _split_digests(removal: Removal) -> Iterator[bytes]:
 
 
 def _is_logged(view: _ShardView, removal: Removal) -> bool:
-    return removal.log_index <= view.logged_indexes[removal.term]
+    return removal.log_index <= view.logged_indexes[removal.term, removal.leader_id]
 
 
 def _is_retained(view: _ShardView, removal: Removal) -> bool:
