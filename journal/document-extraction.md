@@ -36,4 +36,16 @@
 | 100,000 rows of CSV | 7.6, 6.5 |
 | As XLSX | 19.7, 15.5 |
 
+Release 0.3.0 renders each PDF page to find [hidden text](bugs/hidden-content-is-shared.md). `load --dry-run`, three alternate runs each at a load average of about 10:
+
+| Input | 0.2.0, seconds | 0.3.0, seconds |
+|---|---|---|
+| 500 PDF files of 500 words | 2.2, 2.2, 2.3 | 10.1, 9.4, 9.6 |
+| As DOCX | 2.6, 2.6, 2.5 | 2.0, 2.2, 2.1 |
+| As HTML e-mail | 2.1, 2.0, 2.0 | 2.0, 2.0, 2.0 |
+| 50,000 rows of XLSX | 3.2, 3.1, 3.3 | 3.4, 3.4, 3.6 |
+| As CSV | 2.1, 2.6, 2.4 | 2.8, 2.3, 2.3 |
+
+Half of a PDF's time is three `ctypes` calls per character, for its code, box and mapping. The rendering takes 2 ms.
+
 Files are extracted one at a time. Several child processes would divide the difference from text files, and were not built.

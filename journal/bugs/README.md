@@ -101,6 +101,7 @@ One file per bug, with its cause, fix and test.
 - [A deposed coordinator listed old versions](deposed-coordinator-lists-old-versions.md)
 - [Old versions of rows won in directories](directory-order-and-table-parts.md)
 - [Disk and memory grew with every put, despite erasure (a remainder is open)](disk-grows-with-history.md)
+- [A dry run accepted training pairs without a document, and CSV stores a quoted CRLF as LF (partly open)](dry-run-accepts-pairs-without-documents.md)
 - [A restore misjudged the order of an earlier release's backup](earlier-backup-is-misordered.md)
 - [Release 0.1.0 opened upgraded data, and trained at a bank that had opted out](earlier-release-opens-upgraded-data.md)
 - [Restore entries of commit 308960d did not decode](earlier-restore-entries-undecodable.md)

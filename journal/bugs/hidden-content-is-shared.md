@@ -10,9 +10,10 @@
 `--hidden-content` chooses. A hidden row that may be private is always read, since it may be the private version of a shared row. `screen` reads all rows.
 
 A PDF has too many ways to hide text to list them, so each page is rendered in grey at 72 dpi. A run of glyphs is hidden if their boxes have one colour. That one test covers
-rectangles, white text, clipping, unpainted text and most layers, and keeps an OCR layer over its scan. For a layer over other content, the area is rendered with and without each text object.
+rectangles, white text, clipping, unpainted text and most layers, and keeps an OCR layer over its scan. Text under a picture or a labelled rectangle has contrast, so the page is rendered again without the text objects that a later shape overlaps, and the test runs on the difference.
+For a layer over other content, that is done per text object.
 
-**Trial.** Of 86 PDF files from pdfplumber's test suite, seven had hidden text. A look at their renderings showed white print marks, cropped tables, clipped cells and OCR noise,
+**Trial.** Of 86 PDF files from pdfplumber's test suite, eight had hidden text. A look at their renderings showed white print marks, cropped tables, clipped cells, an icon over a word and OCR noise,
 and one false result: a 0.5-point `l` that was drawn in the next pixel. The margin around a thin glyph is now one point, and that file is read whole.
 
 **Rejected.**
@@ -21,8 +22,8 @@ and one false result: a 0.5-point `l` that was drawn in the next pixel. The marg
 - Treating DOCX comments as hidden. Word shows them, and the manual promises them.
 - Judging a glyph of another script whose font is not embedded: it renders blank on a machine without that font.
 
-**Open.** Text under a picture or a pattern has contrast, exactly like an OCR layer under its scan. A shape over text in a DOCX or a workbook needs a layout engine
-(`tests/known_issues/test_loading.py::test_text_under_a_picture_is_not_shared`).
+**Open.** Text under a picture that covers half of its page is kept, because OCR programs store their text so. A shape over text in a DOCX, a workbook or HTML needs a layout engine, since those files do not say where a word lies
+(`tests/known_issues/test_loading.py::test_text_under_a_shape_is_not_shared`).
 
 **Cost.** See [the times](../document-extraction.md#times). The CPU limit of a PDF now applies per 32 pages, because its images are decoded.
 

@@ -16,6 +16,7 @@ The listing gained `private_only`, so that the check does not transfer the ids o
 **Open.** A table row whose id and the start of whose text both change has the same evidence as an unrelated row, so only the first rejected option could stop it
 (`tests/known_issues/test_loading.py::test_private_row_with_a_new_id_and_a_new_text_is_not_shared`).
 
-**Cost.** A load with unflagged rows reads the first chunk of each private record that it lacks. A directory that is emptied after each load needs `--default-flag` once it has held a private file.
+**Cost.** A load with unflagged rows reads the first chunk of each private record that it lacks: with 50,000 of them, a dry run of one row took 1.7 to 2.0 s instead of 0.4 to 0.5 s (three runs each).
+A directory that is emptied after each load needs `--default-flag` once it has held a private file.
 
 **Tests:** `tests/loading/test_private_copies.py`.

@@ -8,7 +8,8 @@ from tenbridge.errors import ConflictError, InvalidRequestError
 from tests.known_issues.support import SETTINGS, SINGLE_NODE, KnownIssueError, detect_known_issue
 from tests.loading.memory_site import MemorySite, create_chunks
 from tests.loading.support import read_file, write_file
-from tests.loading.test_pdf_files import SCAN, draw_pdf
+from tests.loading.test_pdf_files import draw_pdf
+from tests.loading.test_word_files import create_with_element
 
 
 @pytest.mark.xfail(reason="earlier releases did not mark such a row", raises=KnownIssueError, strict=True)
@@ -49,15 +50,19 @@ def test_first_releases_file_is_found_through_another_directory(tmp_path):
         assert site.list_contents() == [("secret", True)]
 
 
-@pytest.mark.xfail(reason="an OCR layer lies under a picture too", raises=KnownIssueError, strict=True)
-def test_text_under_a_picture_is_not_shared(tmp_path):
-    def draw_page(canvas):
-        canvas.drawString(60, 700, "Informant: Ilona Varga")
-        canvas.drawImage(SCAN, 115, 690, 100, 30)
-
-    text, _ = read_file(tmp_path, ".pdf", draw_pdf(draw_page))
+@pytest.mark.xfail(reason="a DOCX file has no positions of text", raises=KnownIssueError, strict=True)
+def test_text_under_a_shape_is_not_shared(tmp_path):
+    shape = '<w:pict><x:rect style="position:absolute;width:400pt;height:20pt" fillcolor="black"/></w:pict>'
+    text, _ = read_file(tmp_path, ".docx", create_with_element(shape))
     with detect_known_issue():
         assert "Varga" not in text
+
+
+@pytest.mark.xfail(reason="stored rows have LF", raises=KnownIssueError, strict=True)
+def test_quoted_carriage_return_is_stored(tmp_path):
+    text, _ = read_file(tmp_path, ".csv", 'id,text\r\n1,"first\r\nsecond"\r\n')
+    with detect_known_issue():
+        assert text == "first\r\nsecond"
 
 
 @pytest.mark.xfail(reason="a footer is text like any other", raises=KnownIssueError, strict=True)

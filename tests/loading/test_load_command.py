@@ -252,3 +252,14 @@ def test_ragged_rows_and_a_trailer_load_with_their_options(client, load_csv):
     content = "id,text,private,note\nragged,a,true\n(1 row)\n"
     assert load_csv(content, "--allow-ragged-rows", "--skip-footer", 1)["acknowledged"] == 1
     assert client.get_document("ragged").private
+
+
+def test_dry_run_rejects_the_pairs_that_a_load_rejects(client, load_csv):
+    client.put_document("paired", chunks=["first", "second"])
+    content = "query,document_id\na,paired\nb,absent\nc,paired#chunk=2\nd,paired#chunk=3\n"
+    for options in (["--dry-run"], []):
+        summary = load_csv(content, "--training-pairs", *options, expected_exit_code=1)
+        assert [(each["line"], each["code"]) for each in summary["errors"]] == [
+            (3, "not_found"),
+            (5, "not_found"),
+        ]

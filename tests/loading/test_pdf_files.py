@@ -58,6 +58,11 @@ def cover_text(gray):
     return draw_page
 
 
+def cover_text_with_picture(canvas):
+    canvas.drawString(60, 600, SECRET)
+    canvas.drawImage(SCAN, 55, 590, 120, 30)
+
+
 def draw_white_text(canvas):
     canvas.setFillGray(1)
     canvas.drawString(60, 600, SECRET)
@@ -80,6 +85,7 @@ FORM_CONTENT = show_text(SECRET)
 HIDING_PAGES = {
     "black rectangle": cover_text(0),
     "white rectangle": cover_text(1),
+    "picture": cover_text_with_picture,
     "white text": draw_white_text,
     "unpainted text": lambda canvas: canvas.drawString(60, 600, SECRET, mode=3),
     "crop box": draw_cropped_text,
@@ -116,6 +122,29 @@ def test_hidden_text_is_loaded_only_on_request(tmp_path, name):
     assert text == LETTER and "hidden content is not loaded" in warnings
     text, warnings = read_file(tmp_path, ".pdf", content, hidden_content=HiddenContent.LOAD)
     assert SECRET in text and not warnings
+
+
+def test_text_under_a_labelled_rectangle_is_hidden_but_not_under_a_highlight(tmp_path):
+    def draw_page(canvas):
+        cover_text(1)(canvas)
+        canvas.setFillGray(0)
+        canvas.drawString(60, 600, "WITHHELD BY ORDER")
+        draw_letter(canvas)
+        canvas.setFillColorRGB(1, 1, 0, alpha=0.5)
+        canvas.rect(55, 690, 300, 25, stroke=0, fill=1)
+
+    assert (
+        read_file(tmp_path, ".pdf", draw_pdf(draw_page))[0].split() == f"WITHHELD BY ORDER {LETTER}".split()
+    )
+
+
+def test_painted_text_under_a_scan_is_read(tmp_path):
+    def draw_page(canvas):
+        for index in range(5):
+            canvas.drawString(60, 700 - 20 * index, LETTER)
+        draw_scan(canvas)
+
+    assert read_file(tmp_path, ".pdf", draw_pdf(draw_page)) == ("\n".join([LETTER] * 5), "")
 
 
 def test_unusual_visible_text_is_kept(tmp_path):

@@ -6,7 +6,7 @@ from functools import partial
 from msgspec.structs import astuple
 
 from tenbridge.client import Client
-from tenbridge.errors import ConflictError, InvalidRequestError
+from tenbridge.errors import ConflictError, InvalidRequestError, NotFoundError
 from tenbridge.loading.case_replacement import describe_unproven_deletion, plan_replacements
 from tenbridge.loading.concurrency import map_concurrently
 from tenbridge.loading.documents import IdSource, InputRow
@@ -59,6 +59,8 @@ class InputValidator:
         client, options, inventory = self._client, self._options, self._inventory
         adopt_written_ids(client, inventory, are_pairs=options.training_pairs)
         if options.training_pairs:
+            if options.dry_run:
+                self._reject_pairs_without_documents()
             return
         TextFileResolver(client, inventory, options).resolve_ids()
         self.duplicate_count = merge_versions(inventory)
@@ -91,6 +93,14 @@ class InputValidator:
             for plan in plan_replacements(client, inventory, inventory.list_cases()):
                 if plan.deleted_documents:
                     raise InvalidRequestError(describe_unproven_deletion(plan))
+
+    def _reject_pairs_without_documents(self) -> None:
+        """The gateway rejects these pairs when they are saved."""
+        for rows in self._inventory.list_batches("error IS NULL"):
+            stored_ids = {each.id for each in self._client.read_documents({row.get_id() for row in rows})}
+            for row in (rows := [row for row in rows if row.id not in stored_ids]):
+                row.error_code, row.error = NotFoundError.code, f"document_id={row.id!r} names no document"
+            self._inventory.update_rows(rows)
 
     def _check_unflagged_rows(self) -> None:
         inventory, numbered_rows = self._inventory, self._numbered_rows

@@ -35,7 +35,12 @@ class _Style(NamedTuple):
     background: str = "white"
 
     def is_hidden(self) -> bool:
-        return self.is_removed or self.is_invisible or self.has_zero_size or self.color == self.background
+        return (
+            self.is_removed
+            or self.is_invisible
+            or self.has_zero_size
+            or self.color in (self.background, "transparent")
+        )
 
 
 def read_html(source: str, omissions: Omissions) -> str:

@@ -1,7 +1,6 @@
 """The characters of a PDF page with their positions, and which of them a rendering of the page shows."""
 
 import ctypes
-import math
 import unicodedata
 from collections.abc import Iterator
 from typing import Any
@@ -10,10 +9,14 @@ import numpy as np
 from numpy.typing import NDArray
 from pypdfium2 import raw
 
+from tenbridge.loading.extraction.pdf_rendering import Rendering, get_area, get_page_bounds
+
 # Of 255 grey levels. An area with no more contrast than this shows no glyph.
 _MAX_UNIFORM_CONTRAST = 8
-_MAX_PIXELS = 4_000_000
-_SAMPLE_OFFSETS = np.linspace(0.15, 0.85, 4)
+# A lower or narrower shape, such as a table's rule, covers no glyph.
+_MIN_COVER_POINTS = 3
+# Images above this share of the page are a scan, and the text under them is that of an OCR program.
+_MAX_COVERING_IMAGE_SHARE = 0.5
 # The standard fonts, which PDFium includes, have no glyphs for other scripts.
 _LAST_LATIN_CODE = 0x17F
 _COMBINING_ACCENTS = dict(
@@ -72,23 +75,60 @@ class PageGlyphs:
         is_within_page = self.select_within(*self._page.get_bbox())
         is_hidden = self.is_printed & ~is_within_page
         if len(indexes := np.flatnonzero(is_within_page)):
-            rendering = _Rendering(self._page)
-            for run in self._list_uniform_runs(rendering, indexes):
-                is_hidden[run] = any(self._is_missing(rendering, index) for index in run.tolist())
+            rendering = Rendering(self._page)
+            is_hidden[self._list_missing_indexes(rendering, indexes)] = True
+            if covered_texts := list(self._list_overpainted_texts()):
+                indexes_by_address = self._group_by_object(indexes.tolist())
+                covered_indexes = [
+                    index
+                    for each in covered_texts
+                    for index in indexes_by_address.get(_get_address(each), ())
+                ]
+                difference = rendering.isolate_objects(covered_texts)
+                is_hidden[
+                    self._list_missing_indexes(difference, np.unique(covered_indexes).astype(np.intp))
+                ] = True
             if has_layers:
                 is_hidden[self._list_disabled_indexes(rendering, indexes[~is_hidden[indexes]].tolist())] = (
                     True
                 )
         return is_hidden
 
-    def _list_uniform_runs(
-        self, rendering: "_Rendering", indexes: NDArray[np.intp]
-    ) -> list[NDArray[np.intp]]:
-        """Return the runs of characters whose boxes have one colour, which that of a visible `l` has too."""
+    def _list_missing_indexes(self, rendering: Rendering, indexes: NDArray[np.intp]) -> list[int]:
+        """The box of a visible `l` has one colour too, so a run of such boxes needs one missing glyph."""
         positions = np.flatnonzero(rendering.sample_contrasts(self.boxes[indexes]) <= _MAX_UNIFORM_CONTRAST)
-        return np.split(indexes[positions], np.flatnonzero(np.diff(positions) > 1) + 1)
+        runs = [
+            each.tolist() for each in np.split(indexes[positions], np.flatnonzero(np.diff(positions) > 1) + 1)
+        ]
+        return [
+            index for run in runs if any(self._is_missing(rendering, each) for each in run) for index in run
+        ]
 
-    def _is_missing(self, rendering: "_Rendering", index: int) -> bool:
+    def _list_overpainted_texts(self) -> Iterator[Any]:
+        """Yield the painted text objects that a later image or filled shape overlaps."""
+        page_objects = list(self._page.get_objects())
+        images = [each for each in page_objects if each.type == raw.FPDF_PAGEOBJ_IMAGE]
+        image_area = sum(get_area(get_page_bounds(each)) for each in images)
+        is_scan = image_area > _MAX_COVERING_IMAGE_SHARE * get_area(self._page.get_bbox())
+        covers, cover_count = np.zeros((len(page_objects), 4)), 0
+        for each in reversed(page_objects):
+            if each.type != raw.FPDF_PAGEOBJ_TEXT:
+                if _is_filled(each) or (each.type == raw.FPDF_PAGEOBJ_IMAGE and not is_scan):
+                    covers[cover_count] = left, bottom, right, top = get_page_bounds(each)
+                    cover_count += min(right - left, top - bottom) >= _MIN_COVER_POINTS
+            elif cover_count and raw.FPDFTextObj_GetTextRenderMode(each) != raw.FPDF_TEXTRENDERMODE_INVISIBLE:
+                bounds, later = get_page_bounds(each), covers[:cover_count]
+                if ((later[:, :2] < bounds[2:]) & (later[:, 2:] > bounds[:2])).all(axis=1).any():
+                    yield each.raw
+
+    def _group_by_object(self, indexes: list[int]) -> dict[int | None, list[int]]:
+        indexes_by_address: dict[int | None, list[int]] = {}
+        for index in indexes:
+            text_object = raw.FPDFText_GetTextObject(self._text_page, index)
+            indexes_by_address.setdefault(_get_address(text_object), []).append(index)
+        return indexes_by_address
+
+    def _is_missing(self, rendering: Rendering, index: int) -> bool:
         left, right, bottom, top = self.boxes[index].tolist()
         if not self.characters[index].isalnum() or left >= right or bottom >= top:
             return False
@@ -103,13 +143,9 @@ class PageGlyphs:
         font = raw.FPDFTextObj_GetFont(raw.FPDFText_GetTextObject(self._text_page, index))
         return bool(raw.FPDFFont_GetIsEmbedded(font) == 1)
 
-    def _list_disabled_indexes(self, rendering: "_Rendering", indexes: list[int]) -> list[int]:
+    def _list_disabled_indexes(self, rendering: Rendering, indexes: list[int]) -> list[int]:
         """A disabled layer may overlap other content. PDFium tells the state of a layer only by rendering."""
-        indexes_by_address: dict[int | None, list[int]] = {}
-        for index in indexes:
-            text_object = raw.FPDFText_GetTextObject(self._text_page, index)
-            indexes_by_address.setdefault(_get_address(text_object), []).append(index)
-        disabled_indexes = []
+        indexes_by_address, disabled_indexes = self._group_by_object(indexes), []
         for text_object in _list_optional_texts(self._page):
             object_indexes = indexes_by_address.get(_get_address(text_object.raw))
             if not object_indexes or self.is_recognized_text(object_indexes[0]):
@@ -124,59 +160,18 @@ class PageGlyphs:
         return disabled_indexes
 
 
-class _Rendering:
-    """The page in grey levels, at one pixel per point unless it is very large."""
-
-    def __init__(self, page: Any) -> None:
-        page.set_rotation(0)
-        self._page = page
-        self._left, bottom, right, self._top = page.get_bbox()
-        width, height = right - self._left, self._top - bottom
-        scale = min(1, math.sqrt(_MAX_PIXELS / max(width * height, 1)))
-        self._shape = max(math.ceil(height * scale), 1), max(math.ceil(width * scale), 1)
-        self._x_scale, self._y_scale = self._shape[1] / max(width, 1), self._shape[0] / max(height, 1)
-        self._pixels = self._render_slices(slice(0, self._shape[0]), slice(0, self._shape[1]))
-
-    def sample_contrasts(self, boxes: NDArray[np.float64]) -> NDArray[np.uint8]:
-        left, right, bottom, top = (each[:, None] for each in boxes.T)
-        columns = self._to_columns(left + (right - left) * _SAMPLE_OFFSETS)
-        rows = self._to_rows(bottom + (top - bottom) * _SAMPLE_OFFSETS)
-        return np.asarray(np.ptp(self._pixels[rows[:, :, None], columns[:, None, :]], axis=(1, 2)))
-
-    def get_pixels(self, *box: float) -> NDArray[np.uint8]:
-        return self._pixels[self._to_slices(*box)]
-
-    def render_area(self, *box: float) -> NDArray[np.uint8]:
-        return self._render_slices(*self._to_slices(*box))
-
-    def _render_slices(self, rows: slice, columns: slice) -> NDArray[np.uint8]:
-        pixels = np.full((rows.stop - rows.start, columns.stop - columns.start), 255, np.uint8)
-        height, width = pixels.shape
-        bitmap = raw.FPDFBitmap_CreateEx(width, height, raw.FPDFBitmap_Gray, pixels.ctypes.data, width)
-        page_height, page_width = self._shape
-        raw.FPDF_RenderPageBitmap(
-            bitmap, self._page, -columns.start, -rows.start, page_width, page_height, 0, raw.FPDF_ANNOT
-        )
-        raw.FPDFBitmap_Destroy(bitmap)
-        return pixels
-
-    def _to_slices(self, left: float, right: float, bottom: float, top: float) -> tuple[slice, slice]:
-        first_row, last_row = self._to_rows(np.array([top, bottom])).tolist()
-        first_column, last_column = self._to_columns(np.array([left, right])).tolist()
-        return slice(first_row, last_row + 1), slice(first_column, last_column + 1)
-
-    def _to_columns(self, x: NDArray[np.float64]) -> NDArray[np.intp]:
-        return np.asarray(np.clip((x - self._left) * self._x_scale, 0, self._shape[1] - 1), np.intp)
-
-    def _to_rows(self, y: NDArray[np.float64]) -> NDArray[np.intp]:
-        return np.asarray(np.clip((self._top - y) * self._y_scale, 0, self._shape[0] - 1), np.intp)
-
-
 def _list_optional_texts(page: Any) -> Iterator[Any]:
     """A layer applies to marked content, or to a whole form XObject."""
     for each in page.get_objects([raw.FPDF_PAGEOBJ_TEXT]):
         if each.level or raw.FPDFPageObj_CountMarks(each) > 0:
             yield each
+
+
+def _is_filled(page_object: Any) -> bool:
+    if page_object.type != raw.FPDF_PAGEOBJ_PATH:
+        return bool(page_object.type == raw.FPDF_PAGEOBJ_SHADING)
+    raw.FPDFPath_GetDrawMode(page_object, fill_mode := ctypes.c_int(), ctypes.c_int())
+    return bool(fill_mode.value != raw.FPDF_FILLMODE_NONE)
 
 
 def _get_address(handle: Any) -> int | None:

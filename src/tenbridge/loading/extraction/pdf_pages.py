@@ -9,6 +9,7 @@ from pypdfium2 import raw
 
 from tenbridge.loading.extraction.omissions import MIN_PICTURE_AREA_SHARE, Omissions
 from tenbridge.loading.extraction.pdf_glyphs import PageGlyphs
+from tenbridge.loading.extraction.pdf_rendering import Rectangle, get_area, get_page_bounds
 
 # A page with no more text than this between its margins, and this much of it under images, is scanned.
 MAX_STAMP_CHARACTERS = 40
@@ -25,8 +26,6 @@ _CHARACTERS = str.maketrans({"\ufffe": "\u200b", "\x02": "\u200b", "\r": None})
 # Addresses and numbers are wrapped only at their own hyphens.
 _WRAPPED_WORD = re.compile(r"(?<!\S)[^\s\u200b]*+\u200b\S*")
 _ADDRESS_OR_NUMBER = re.compile(r"@|://|www\.|\d")
-
-_Rectangle = tuple[float, float, float, float]
 
 
 class PageText(NamedTuple):
@@ -86,13 +85,13 @@ def _check_graphics(
     dx, dy, page_area = (
         _MARGIN_SHARE * (right - left),
         _MARGIN_SHARE * (top - bottom),
-        _get_area(page.get_bbox()),
+        get_area(page.get_bbox()),
     )
     body = left + dx, bottom + dy, right - dx, top - dy
     body_count = (is_shown & glyphs.select_within(*body)).sum()
     unread_area = 0.0
-    images = list(map(_get_page_bounds, page.get_objects([raw.FPDF_PAGEOBJ_IMAGE])))
-    if sum(map(_get_area, images)) >= MIN_PICTURE_AREA_SHARE * page_area:
+    images = list(map(get_page_bounds, page.get_objects([raw.FPDF_PAGEOBJ_IMAGE])))
+    if sum(map(get_area, images)) >= MIN_PICTURE_AREA_SHARE * page_area:
         for bounds in images:
             indexes = np.flatnonzero(is_shown & glyphs.select_within(*bounds))
             is_recognized = any(map(glyphs.is_recognized_text, indexes.tolist()))
@@ -100,7 +99,7 @@ def _check_graphics(
             if is_recognized and len(images) > 1:
                 # A scanner may store one page as several strips or layers.
                 return None
-            unread_area += 0 if is_recognized or is_background else _get_area(bounds)
+            unread_area += 0 if is_recognized or is_background else get_area(bounds)
     min_scanned_share = MIN_SCANNED_AREA_SHARE if is_shown.any() else MIN_PICTURE_AREA_SHARE
     if body_count <= MAX_STAMP_CHARACTERS:
         if unread_area >= min_scanned_share * page_area:
@@ -108,7 +107,7 @@ def _check_graphics(
         paths = (
             each
             for each in page.get_objects([raw.FPDF_PAGEOBJ_PATH])
-            if _overlaps(_get_page_bounds(each), body)
+            if _overlaps(get_page_bounds(each), body)
         )
         if not body_count and sum(map(raw.FPDFPath_CountSegments, paths)) >= _MIN_OUTLINE_SEGMENTS:
             return "drawings without text"
@@ -117,18 +116,5 @@ def _check_graphics(
     return None
 
 
-def _get_page_bounds(page_object: Any) -> _Rectangle:
-    """The bounds of an object within a form XObject are in the coordinates of that form."""
-    bounds: _Rectangle = page_object.get_bounds()
-    while (page_object := page_object.container) is not None:
-        bounds = page_object.get_matrix().on_rect(*bounds)
-    return bounds
-
-
-def _overlaps(first: _Rectangle, second: _Rectangle) -> bool:
+def _overlaps(first: Rectangle, second: Rectangle) -> bool:
     return all(first[axis] < second[axis + 2] and second[axis] < first[axis + 2] for axis in (0, 1))
-
-
-def _get_area(bounds: _Rectangle) -> float:
-    left, bottom, right, top = bounds
-    return (right - left) * (top - bottom)
