@@ -79,6 +79,14 @@ def hide_sheet(workbook, sheet):
     sheet.very_hidden()
 
 
+def hide_cell(**properties):
+    def format_cells(workbook, sheet):
+        sheet.write("B2", "Cash", workbook.add_format({"font_color": "white", "bg_color": "navy"}))
+        sheet.write("D2", "secret", workbook.add_format(properties))
+
+    return format_cells
+
+
 HIDING_CHANGES = {
     "sheet": (hide_sheet, []),
     "row": (lambda _, sheet: sheet.set_row(1, options={"hidden": True}), []),
@@ -86,10 +94,9 @@ HIDING_CHANGES = {
         lambda _, sheet: sheet.set_column("D:XFD", options={"hidden": True}),
         [{"id": "a", "text": "Cash"}],
     ),
-    "format": (
-        lambda workbook, sheet: sheet.write("D2", "secret", workbook.add_format({"num_format": ";;;"})),
-        [{"id": "a", "text": "Cash"}],
-    ),
+    "format": (hide_cell(num_format=";;;"), [{"id": "a", "text": "Cash"}]),
+    "white font": (hide_cell(font_color="white"), [{"id": "a", "text": "Cash"}]),
+    "black fill": (hide_cell(bg_color="black"), [{"id": "a", "text": "Cash"}]),
 }
 
 

@@ -37,6 +37,10 @@ _CHARACTER_ESCAPE = re.compile(r"_x([0-9A-Fa-f]{4})_")
 # A digit, a literal text, or a colour or locale. Any other token makes the format one of a quantity.
 _FORMAT_TOKEN = re.compile(r'(0)|"([^"]*)"|\\(.)|([-+ ():/])|\[[^]<>=]*\]|(.)')
 _EMPTY_FORMAT = re.compile(r";;;+")
+_COLOR_NAMES = {
+    **dict.fromkeys([("rgb", "FFFFFF"), ("theme", 0), ("indexed", 1), ("indexed", 9)], "white"),
+    **dict.fromkeys([("rgb", "000000"), ("theme", 1), ("indexed", 0), ("indexed", 8)], "black"),
+}
 
 
 class _Workbook(ExcelReader):  # type: ignore[misc]
@@ -62,6 +66,9 @@ class _Workbook(ExcelReader):  # type: ignore[misc]
             and (settings.get("calcMode") != "manual" or is_true(settings.get("calcOnSave", "true")))
         )
         self._size = 0
+        self._invisible_style_ids = {
+            index for index, style in enumerate(self.wb._cell_styles) if _has_background_color(self.wb, style)
+        }
 
     def read_strings(self) -> None:
         """openpyxl would remove `_x005F_`, which tells the text `_x000D_` from the escape."""
@@ -84,7 +91,7 @@ class _Workbook(ExcelReader):  # type: ignore[misc]
     def read_batches(self, name: str) -> Iterator[SheetRows]:
         if (sheet := self.wb[name]) in self.wb.chartsheets:
             return
-        rows = _read_rows(sheet, self.is_calculated)
+        rows = _read_rows(sheet, self.is_calculated, self._invisible_style_ids)
         while batch := list(islice(rows, ROWS_PER_REPLY)):
             self._size += sum([len(cell) if type(cell) is str else 1 for row in batch for cell in row.cells])
             if self._size > MAX_EXPANDED_BYTES:
@@ -139,7 +146,7 @@ def _list_sheet_lines(workbook: _Workbook, name: str, omissions: Omissions) -> I
                     omissions.add_warning(f"the text of pictures in sheet={name!r} is not loaded")
 
 
-def _read_rows(sheet: Any, is_calculated: bool) -> Iterator[SheetRow]:
+def _read_rows(sheet: Any, is_calculated: bool, invisible_style_ids: set[int]) -> Iterator[SheetRow]:
     """Every cell of a merged range has its value, so one flag may apply to several rows."""
     with sheet._get_source() as source:
         layout = scan_sheet(sheet.title, source, is_calculated=is_calculated)
@@ -155,6 +162,12 @@ def _read_rows(sheet: Any, is_calculated: bool) -> Iterator[SheetRow]:
         cells = row.cells
         if has_custom_formats:
             _apply_formats(row, source_cells)
+        if invisible_style_ids:
+            row.hidden_indexes += [
+                index
+                for index, cell in enumerate(source_cells)
+                if cells[index] is not None and cell._style_id in invisible_style_ids
+            ]
         while pending_ranges and pending_ranges[-1][1] <= number:
             merged = pending_ranges.pop()
             merged_values[merged] = cells[merged[0] - 1] if merged[0] <= len(cells) else None
@@ -172,6 +185,23 @@ def _read_rows(sheet: Any, is_calculated: bool) -> Iterator[SheetRow]:
             ]
         if cells.count(None) < len(cells):
             yield row
+
+
+def _has_background_color(workbook: Any, style: Any) -> bool:
+    fill = workbook._fills[style.fillId]
+    # Excel takes the first fill for an empty one, whatever the file stores there.
+    pattern = getattr(fill, "patternType", "gradient") if style.fillId else None
+    if pattern not in (None, "solid"):
+        return False
+    background = _name_color(fill.fgColor) if pattern else "white"
+    color = workbook._fonts[style.fontId].color
+    return background == ("black" if color is None else _name_color(color))
+
+
+def _name_color(color: Any) -> object:
+    """The first two digits of an RGB value are an alpha, which spreadsheets ignore."""
+    key = color.type, color.value[2:].upper() if color.type == "rgb" else color.value
+    return (*key, color.tint) if color.tint else _COLOR_NAMES.get(key, key)
 
 
 def _fill_range(row: SheetRow, merged: CellRange, value: Cell) -> None:
