@@ -63,6 +63,7 @@ One file per bug, with its cause, fix and test.
 - [A client failed for good after a gateway's pause](client-pool-exhausted.md)
 - [Clients reported successes that had not happened](clients-report-false-success.md)
 - [A closure made an outdated policy look newer than its copies](closure-renumbers-outdated-policy.md)
+- [`search --csv`, `search-batch` and `status` reported success for incomplete answers](commands-hide-incomplete-answers.md)
 - [A complete export without a final line break replaces nothing (open)](complete-export-replaces-nothing.md)
 - [A put with `if_exists` survived an overlapping case deletion](conditional-put-survives-case-deletion.md)
 - [The console changed metadata values](console-changes-metadata.md)
@@ -353,8 +354,10 @@ One file per bug, with its cause, fix and test.
 - [A one-way outage of 2 s in `evaluate` failed a round](short-outage-in-evaluate-fails-round.md)
 - [One failed download made the gate skip `origin_identifier`](short-outage-skips-origin-check.md)
 - [A put that removed chunks timed out under a long lease](shortening-put-times-out-with-long-lease.md)
+- [Names with common words failed a search, and gave false watch events](similar-names-exceed-step-limit.md)
 - [The simulation revealed every cut log](simulation-always-reveals-cut-logs.md)
 - [`--filter site=` widened `--only-site`, and three smaller faults](site-filter-widens-only-site.md)
+- [After a lost registry, a version that was never active was `retired`](skipped-version-becomes-retired.md)
 - [One slow audit disk failed searches and stalled writes](slow-audit-disk-fails-searches.md)
 - [A slow follower stalls its shards when another node stops (open)](slow-follower-stalls-failover.md)
 - [One slow disk at a leader stopped its site](slow-leader-disk.md)

@@ -15,3 +15,7 @@ adds a search to the user's quota and audit log.
 
 **Tests.** `test_list_or_operator_in_a_filter_value_raises` and `test_absent_name_gives_an_empty_list_and_logs_the_notice` in
 `tests/integrations/test_langchain.py`.
+
+**Later.** The sites came to check lists themselves, and the retriever raised only for their `possible_match`. A tester then saw `!=aml`, `NOT aml` and `fraud/aml` give `[]` again, because no stored value
+equals a part of a negation. The retriever now also raises if such a value has operator syntax. So the absent values `NOT REVIEWED` and `N/A` raise too, while `New York` and `2024/17` do not.
+The test is `test_operator_that_no_stored_value_explains_raises`.

@@ -1,5 +1,6 @@
 import gzip
 import json
+from contextlib import suppress
 from importlib.metadata import version
 
 import pytest
@@ -8,7 +9,7 @@ from tenbridge.cli.status import print_rollout, print_sites
 from tenbridge.protocol.api import StatusResponse
 from tenbridge.protocol.coordinator_api import CoordinatorStatus
 from tenbridge.protocol.status import BuildProgress
-from tests.support import LocalCluster
+from tests.support import LocalCluster, wait_until
 from tests.support.commands import run_command, run_json_command
 
 
@@ -23,6 +24,16 @@ def cluster(tmp_path_factory):
 @pytest.fixture
 def directory(cluster):
     return "--directory", cluster.directory
+
+
+def wait_for_status(*arguments, **options):
+    """On a busy machine, a site can report a problem for a moment."""
+
+    def read_status():
+        with suppress(AssertionError):
+            return run_command("status", *arguments, **options).stdout
+
+    return wait_until(read_status)
 
 
 def test_version_is_printed():
@@ -110,8 +121,8 @@ def test_environment_selects_the_gateway(cluster, directory):
         "TENBRIDGE_TOKEN": site.tokens["analyst"],
         "TENBRIDGE_CA_FILE": cluster.state.ca_file,
     }
-    assert run_json_command("status", environment=environment)["sites"][0]["site"] == "site-01"
-    status = run_json_command("status", *directory, "--site", "site-00", environment=environment)
+    assert json.loads(wait_for_status("--json", environment=environment))["sites"][0]["site"] == "site-01"
+    status = json.loads(wait_for_status("--json", *directory, "--site", "site-00", environment=environment))
     assert [site["site"] for site in status["sites"]] == ["site-00"]
     assert "role" in run_command("delete", "a", environment=environment, expected_exit_code=1).stderr
     assert "--directory or --url" in run_command("search", "q", expected_exit_code=1).stderr
@@ -136,7 +147,7 @@ def test_round_rollback_and_publication(cluster, directory, tmp_path):
     assert run_json_command("search", "mule", *directory)["model_version"] == 4
     table = run_command("models", *directory).stdout
     assert all(origin in table for origin in ("initial", "round 2 (2 sites", "rollback to 1", "published"))
-    assert "Active version: 4" in run_command("status", *directory, "--coordinator").stdout
+    assert "Active version: 4" in wait_for_status(*directory, "--coordinator")
 
 
 def test_stopped_site_is_named(cluster, directory):
@@ -147,6 +158,31 @@ def test_stopped_site_is_named(cluster, directory):
         assert list(run_json_command("status", *directory, expected_exit_code=1)["errors"]) == ["site-01"]
     finally:
         cluster.start()
+
+
+def test_status_fails_while_the_nodes_are_dead(cluster, directory):
+    cluster.kill(*cluster.list_names("node", "site-01"))
+    try:
+        result = run_command("status", *directory, "--site", "site-01", expected_exit_code=1)
+        assert "no node of the site answered" in result.stdout
+    finally:
+        cluster.start()
+
+
+def test_incomplete_csv_and_batch_say_so(cluster, directory):
+    cluster.wait_until_healthy()
+    account, options = "4417123456789113", (*directory, "--timeout-ms", 10_000)
+    for site in cluster.site_names:
+        cluster.create_client(site, "loader").put_document("holder", f"Account {account}", {"kind": "fraud"})
+    stderr = run_command("search", account, "--csv", "-k", 1, *options).stderr
+    assert all(f"HELD BY: {site}" in stderr for site in cluster.site_names) and "shown: 0" in stderr
+    for condition, expected_text in [
+        (["--filter", "kind=fraud"], "lack site-01 (withheld)"),
+        (["--filter", "kind=FRAUD", "--only-site", "site-00"], "have the notice other_spelling"),
+    ]:
+        for command in (["search", "account", "--csv"], ["search-batch", "-"]):
+            result = run_command(*command, *condition, *options, stdin="account", expected_exit_code=1)
+            assert expected_text in result.stderr
 
 
 def test_status_shows_progress_and_blockers(capsys):

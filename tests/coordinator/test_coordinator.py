@@ -9,6 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from tenbridge.errors import ConflictError, NotLeaderError, OutcomeUnknownError, UnavailableError
+from tenbridge.rollout.recovery import list_rollback_targets
 from tests.simulation.rollout_consortium import read_time, run_in_virtual_time, start_consortium
 
 
@@ -122,6 +123,23 @@ async def test_rollback_cancels_round_and_rollout_and_becomes_the_base(world):
     assert await world.list_model_states() == ["retired", "skipped", "active"]
     assert leader.history.manifests[3].model.sha256 == leader.history.manifests[1].model.sha256
     assert (await world.run_round()).base_version == 3
+
+
+@in_consortium()
+async def test_skipped_version_stays_skipped_after_the_registry_is_lost(world):
+    world.sites["site-0"].build_duration_s = 20
+    await world.run_round()
+    assert await (await world.get_leader()).roll_back(1) == 3
+    await world.wait_for_active_version(3)
+    world.registry = {}
+    await world.restart_coordinator()
+    await world.wait_for_active_version(3)
+    assert await world.list_model_states() == ["retired", "skipped", "active"]
+    leader = await world.get_leader()
+    targets = list_rollback_targets(
+        leader.history.manifests, 3, leader.history.checkpoint.record.skipped_versions
+    )
+    assert [each.model.version for each in targets] == [3, 1, 2]
 
 
 @in_consortium()

@@ -31,7 +31,9 @@ def test_status_names_the_sites_that_are_down(cluster):
         cluster.wait_until(lambda: client.get_status().healthy)
         cluster.kill(*cluster.list_names(site="site-02"))
         wait_for_problem(cluster, "site-01 (unreachable), site-02 (unreachable)")
-        output = run_command("status", "--directory", cluster.directory, "--site", "site-00").stdout
+        output = run_command(
+            "status", "--directory", cluster.directory, "--site", "site-00", expected_exit_code=1
+        ).stdout
         assert output.splitlines()[1].split()[:2] == ["site-00", "NO"]
         assert "site-00: searches are refused" in output
     finally:

@@ -67,7 +67,9 @@ def test_status_names_the_failed_reload_of_a_second_gateway(start_cluster):
     name = "site-00-gateway-1"
     Path(cluster.get_process(name).kit_directory, CONFIG_FILE).write_text("invalid TOML")
     reload_processes(cluster, [name], "reload failed")
-    (site,) = run_json_command("status", "--site", "site-00", "--directory", cluster.directory)["sites"]
+    (site,) = run_json_command(
+        "status", "--site", "site-00", "--directory", cluster.directory, expected_exit_code=1
+    )["sites"]
     assert any(name in problem for problem in site["problems"])
 
     cluster.kill(name)

@@ -40,12 +40,23 @@ def test_list_or_operator_in_a_filter_value_raises(cluster, value):
 
 
 @pytest.mark.parametrize(
-    "value", ["New York", "Smith, John", "Portland, OR", "O'Neil", "ann@example.com", "NOT REVIEWED", "a,b"]
+    "value",
+    ["New York", "Smith, John", "Portland, OR", "O'Neil", "ann@example.com", "Marks & Co (UK)", "a,b"],
 )
 def test_absent_name_gives_an_empty_list_and_logs_the_notice(cluster, caplog, value):
     retriever = TenbridgeRetriever(client=cluster.create_client(), search_kwargs={"timeout_ms": 10_000})
     assert retriever.invoke("mule", filter={"site": "site-00", "coverage": value}) == []
     assert "literal_value" in caplog.text and value not in caplog.text
+
+
+@pytest.mark.parametrize(
+    "value",
+    ["!=none", "NOT none", "-none", "<>none", "fu%", "full/none", "a..z", ["x", ">a"], {"in": ["!x"]}],
+)
+def test_operator_that_no_stored_value_explains_raises(cluster, value):
+    retriever = TenbridgeRetriever(client=cluster.create_client(), search_kwargs={"timeout_ms": 10_000})
+    with pytest.raises(InvalidRequestError, match="was read as one value"):
+        retriever.invoke("mule", filter={"site": "site-00", "coverage": value})
 
 
 def test_number_among_alternatives_raises_only_if_its_text_is_stored(cluster):

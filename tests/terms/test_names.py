@@ -2,6 +2,7 @@
 
 import random
 import string
+from itertools import product
 
 import pytest
 
@@ -256,6 +257,23 @@ def test_the_longest_names_match():
         " ".join(a + b for a, b in zip(string.ascii_lowercase + "abcde", "x" * 26 + "y" * 5, strict=True)),
     ):
         assert match_names(name, encode_names([name]))[0] == EXACT
+
+
+@pytest.mark.parametrize("suffix", ["General Trading LLC", "bin Ali bin Saud Al Saud"])
+@pytest.mark.parametrize("mention_count", [1, 1_000])
+def test_names_that_share_words_are_decided(suffix, mention_count):
+    syllables = (["Bak", "Dum", "Fol", "Gir"], ["ane", "iso", "otu", "ury"], ["lt", "mp", "ng", "sk"])
+    names = [f"{''.join(each)} {suffix}" for each in product(*syllables)]
+    text = f"Paid to Oasis {suffix}. " * mention_count + f"Then to {names[40]}."
+    matches = match_names(text, encode_names(names))[: len(names)]
+    assert {index: match for index, match in enumerate(matches) if match} == {40: EXACT}
+
+
+def test_many_steps_change_no_match():
+    """The matcher then excludes the names whose words the text lacks."""
+    for name, text, expected in CASES:
+        table = encode_names(["Zork Blip Quux", name])
+        assert match_names("Zork Blip! " * 2_000 + "\n7 ! " + text, table)[1] == expected, name
 
 
 def test_a_name_that_repeats_a_word_fails_instead_of_running_on():

@@ -164,7 +164,13 @@ def test_the_commands_take_phrases_filters_and_batches(cluster, search):
     ).stdout
     assert "alert/5" in output and f"NOT SEARCHED: {THIRD}" in output
     results = run_json_command(
-        "search-batch", *directory, "-", "--filter", "amount=8", stdin='cash\n\n"lopez"\n'
+        "search-batch",
+        *directory,
+        "-",
+        "--filter",
+        "amount=8",
+        stdin='cash\n\n"lopez"\n',
+        expected_exit_code=1,
     )
     assert [len(result["response"]["hits"]) for result in results] == [1, 0]
 

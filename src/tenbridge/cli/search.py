@@ -87,7 +87,7 @@ def search_documents(
     as_json: JsonFlag = False,
     as_csv: Annotated[bool, typer.Option("--csv", help="Print the hits as CSV.")] = False,
 ) -> None:
-    """Search all sites. With --all, the exit status is 1 if the list is incomplete."""
+    """Search all sites. With --all or --csv, the exit status is 1 if matching documents may be missing."""
     if as_json and as_csv:
         raise typer.BadParameter("it contradicts --json", param_hint="--csv")
     if not (query or names or identifiers):
@@ -123,9 +123,20 @@ def search_documents(
         if pages:
             is_restricted = bool(conditions or options["terms"] or exclude_terms or names or identifiers)
             _print_result(_join_pages(pages), as_json, as_csv, is_restricted)
-    if lists_all and (pages[-1].missing_sites or pages[-1].withheld_sites):
-        print_diagnostic("error: the list lacks the hits of a site that was not searched")
+    if (lists_all or as_csv) and (gaps := _list_gaps(_join_pages(pages))):
+        print_diagnostic(f"error: the list may be incomplete: its results {', and '.join(gaps)}")
         raise typer.Exit(1)
+
+
+def _list_gaps(response: "SearchResponse") -> list[str]:
+    """Return why matching documents may be missing from the hits."""
+    from tenbridge.protocol.notices import list_doubtful_notices
+
+    return [
+        *(f"lack {missing.site} ({missing.reason})" for missing in response.missing_sites),
+        *(f"lack {site} (withheld)" for site in response.withheld_sites),
+        *dict.fromkeys(f"have the notice {each.code}" for each in list_doubtful_notices(response.notices)),
+    ]
 
 
 def _join_pages(pages: "list[SearchResponse]") -> "SearchResponse":
@@ -153,6 +164,7 @@ def _print_result(response: "SearchResponse", as_json: bool, as_csv: bool, is_re
         return
     if as_csv:
         print_csv(response)
+        _print_holders(response, print_diagnostic)
         _print_coverage(response, print_diagnostic)
     else:
         print_search_response(response, is_restricted)
@@ -178,7 +190,7 @@ def search_batch(
     ranking: RankingOption = None,
     as_json: JsonFlag = False,
 ) -> None:
-    """Run many searches. The exit status is 1 if any of them failed or still lacks a site."""
+    """Run many searches. The exit status is 1 if any of them failed, lacks a site, or may miss a match."""
     queries = [
         remove_quotes(line) if ignore_quotes else line for line in read_lines(queries_file) if line.strip()
     ]
@@ -206,16 +218,12 @@ def search_batch(
             elif (error := result.error) is not None:
                 print_text(f"FAILED ({error.code}): {_describe_error(error.detail, error.fields)}")
     failed_count = sum(result.response is None for result in results)
-    missing_counts = Counter(
-        missing for result in results if result.response for missing in result.response.missing_sites
-    )
+    gap_counts = Counter(gap for result in results if result.response for gap in _list_gaps(result.response))
     if failed_count:
         print_diagnostic(f"error: {failed_count:,} of {len(results):,} searches failed")
-    for missing, count in missing_counts.items():
-        print_diagnostic(
-            f"error: {count:,} of {len(results):,} searches lack {missing.site} ({missing.reason})"
-        )
-    if failed_count or missing_counts:
+    for gap, count in gap_counts.items():
+        print_diagnostic(f"error: {count:,} of {len(results):,} searches {gap}")
+    if failed_count or gap_counts:
         raise typer.Exit(1)
 
 
@@ -283,12 +291,16 @@ def _print_identifier_hits(response: "SearchResponse", hits: "list[Hit]") -> Non
     """One site can fill the top k, so every holder is listed, with the options that show its documents."""
     print_text(f"Documents that contain the identifier: {' or '.join(response.identifiers)}")
     _print_hits(hits)
+    _print_holders(response, print_text)
+
+
+def _print_holders(response: "SearchResponse", print_line: Callable[[str], None]) -> None:
     for holder in response.identifier_sites:
-        shown_count = sum(hit.site == holder.site for hit in hits)
+        shown_count = sum(hit.site == holder.site for hit in response.identifier_hits or ())
         line = f"HELD BY: {holder.site} (documents: {holder.document_count:,}, shown: {shown_count:,})"
         if shown_count < holder.document_count:
             line += f"; list them with --only-site {holder.site} -k {min(holder.document_count, MAX_K)}"
-        print_text(line)
+        print_line(line)
 
 
 def _print_hits(hits: "list[Hit]") -> None:

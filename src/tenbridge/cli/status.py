@@ -39,7 +39,7 @@ def show_status(
 ) -> None:
     """Show versions, build progress and what blocks a cutover.
 
-    The exit code is 1 when a server does not answer.
+    The exit code is 1 when a server or a site does not answer, or a site reports a problem.
     """
     from concurrent.futures import ThreadPoolExecutor
 
@@ -77,7 +77,11 @@ def show_status(
             print_rollout(consortium)
         for name, detail in sorted(errors.items()):
             print_diagnostic(f"error: {name} did not answer: {detail}")
-    if errors:
+    names = [site.site for site in sites if site.problems]
+    names += [each.site for each in (consortium.sites if consortium else ()) if not each.reachable]
+    if names:
+        print_diagnostic(f"error: these sites have a problem: {', '.join(sorted(set(names)))}")
+    if errors or names:
         raise typer.Exit(1)
 
 

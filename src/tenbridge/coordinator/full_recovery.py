@@ -12,7 +12,7 @@ from tenbridge.coordinator.drafts import (
 )
 from tenbridge.coordinator.history import History
 from tenbridge.coordinator.witnesses import Witnesses
-from tenbridge.protocol.versions import AbandonedVersions, Manifest, ModelReference
+from tenbridge.protocol.versions import AbandonedVersions, Manifest, ModelReference, RolloutRecord
 from tenbridge.rollout.recovery import compute_recovery_version, exclude_versions, list_rollback_targets
 
 logger = logging.getLogger(__name__)
@@ -22,14 +22,14 @@ async def publish_recovery_version(
     context: CoordinatorContext,
     history: History,
     witnesses: Witnesses,
-    active_version: int,
+    record: RolloutRecord | None,
     site_times: list[float],
 ) -> ModelReference:
-    """`history` must list the manifests of all sites. `active_version` is the highest in their records.
+    """`history` must list the manifests of all sites. `record` is the newest of their records.
 
     The number follows the median of this clock and `site_times`, so that one wrong clock has no effect.
     """
-    draft = await _select_draft(context, history, witnesses, active_version)
+    draft = await _select_draft(context, history, witnesses, record)
     wall_time = statistics.median_high([context.read_wall_time(), *site_times])
     lowest_number = compute_recovery_version(witnesses.highest_numbers["version"], wall_time)
     witnesses.observe_number("version", lowest_number - 1)
@@ -45,10 +45,11 @@ async def publish_recovery_version(
 
 
 async def _select_draft(
-    context: CoordinatorContext, history: History, witnesses: Witnesses, active_version: int
+    context: CoordinatorContext, history: History, witnesses: Witnesses, record: RolloutRecord | None
 ) -> Manifest:
     """A backup holds only the weights of its active and building versions."""
-    for target in list_rollback_targets(history.manifests, active_version):
+    active_version, skipped_versions = (record.active.version, record.skipped_versions) if record else (0, ())
+    for target in list_rollback_targets(history.manifests, active_version, skipped_versions):
         is_servable = find_rollback_conflict(target) is None
         if is_servable and await witnesses.weights.fetch_from_holders(target.model.sha256, context.sites):
             return create_rollback_draft(target)

@@ -65,11 +65,8 @@ async def take_over(context: CoordinatorContext, history: History, witnesses: Wi
             )
         voters.admit_sites(statuses)
         await _recover_manifests(history, witnesses, reports, record, is_full_recovery=True)
-        active_version = record.active.version if record else 0
         site_times = [each.wall_time for each in reports.values() if each.wall_time is not None]
-        recovery_model = await publish_recovery_version(
-            context, history, witnesses, active_version, site_times
-        )
+        recovery_model = await publish_recovery_version(context, history, witnesses, record, site_times)
     elif not history.manifests:
         await _publish_initial_model(context, history, witnesses)
     await _abandon_unused_versions(history, witnesses, record)

@@ -1,6 +1,8 @@
 """A LangChain retriever. It needs the `langchain` extra."""
 
 import logging
+import re
+from collections.abc import Collection, Mapping
 from typing import Any
 
 import msgspec
@@ -13,14 +15,14 @@ from tenbridge.client import AsyncClient, Client
 from tenbridge.client.gateway import merge_search_options
 from tenbridge.errors import ConfigurationError, InsufficientCoverageError, InvalidRequestError
 from tenbridge.protocol.api import Hit, SearchResponse
+from tenbridge.protocol.notices import ADVISORY_CODES, list_doubtful_notices
 
-# With any other notice, matching documents may have been excluded.
-_INFORMATIONAL_CODES = frozenset(
-    ("quotes_ignored", "min_coverage_ignored", "phrase_required", "no_scored_words")
+# Syntax that a name or a reference number lacks: a leading operator, quote or bracket, a range, a wildcard,
+# a comparison, or a separator between words. The sites check lists with commas themselves.
+_OPERATOR_SYNTAX = re.compile(
+    r"""^\s*(?:not\s|-\D|['"(/])|\.\.|[!%*;<=>?\[\]^{|}~\u2260\u2264\u2265]|[^\W\d]\s*[/:+]\s*[^\W\d]""",
+    re.IGNORECASE,
 )
-# A correct search for an absent "New York" or "ACC-00481516" has these notices too. If another reading
-# matches a stored document, the response also has `possible_match`.
-_ADVISORY_CODES = frozenset(("literal_value", "ambiguous_identifier"))
 
 logger = logging.getLogger(__name__)
 
@@ -41,15 +43,17 @@ class TenbridgeRetriever(BaseRetriever, extra="forbid"):
     def _get_relevant_documents(
         self, query: str, *, run_manager: CallbackManagerForRetrieverRun, **options: Any
     ) -> list[Document]:
-        return _convert_response(self._get_client().search(query, **self._merge_options(options)))
+        options = self._merge_options(options)
+        return _convert_response(self._get_client().search(query, **options), options)
 
     async def _aget_relevant_documents(
         self, query: str, *, run_manager: AsyncCallbackManagerForRetrieverRun, **options: Any
     ) -> list[Document]:
         options = self._merge_options(options)
         if self.async_client is not None:
-            return _convert_response(await self.async_client.search(query, **options))
-        return _convert_response(await run_in_executor(None, self._get_client().search, query, **options))
+            return _convert_response(await self.async_client.search(query, **options), options)
+        response = await run_in_executor(None, self._get_client().search, query, **options)
+        return _convert_response(response, options)
 
     def _get_client(self) -> Client:
         if self.client is None:
@@ -62,7 +66,7 @@ class TenbridgeRetriever(BaseRetriever, extra="forbid"):
         return merge_search_options({"k": self.k, **self.search_kwargs}, options)
 
 
-def _convert_response(response: SearchResponse) -> list[Document]:
+def _convert_response(response: SearchResponse, options: dict[str, Any]) -> list[Document]:
     """List the documents that contain an identifier of the query first."""
     summary = {
         "model_version": response.model_version,
@@ -79,25 +83,34 @@ def _convert_response(response: SearchResponse) -> list[Document]:
         for hit in hits:
             documents.setdefault((hit.site, hit.id), _convert_hit(hit, {"match": match, **summary}))
     if not documents:
-        _check_empty_result(response, summary)
+        _check_empty_result(response, summary, options.get("filter"))
     return list(documents.values())
 
 
-def _check_empty_result(response: SearchResponse, summary: dict[str, Any]) -> None:
+def _check_empty_result(response: SearchResponse, summary: dict[str, Any], conditions: object) -> None:
     """An empty list has no metadata, so a chain takes it for "no match". Raise unless it means that."""
     if sites := [missing.site for missing in response.missing_sites] + response.withheld_sites:
         raise InsufficientCoverageError(
             f"no hits, but these sites were not searched: {', '.join(sites)}", **summary
         )
-    notices = [notice for notice in response.notices if notice.code not in _INFORMATIONAL_CODES]
-    codes, details = {notice.code for notice in notices}, " ".join(notice.detail for notice in notices)
-    if codes - _ADVISORY_CODES:
+    notices = list_doubtful_notices(response.notices)
+    advice = [notice for notice in response.notices if notice.code in ADVISORY_CODES]
+    codes = {notice.code for notice in advice}
+    if notices or ("literal_value" in codes and _has_operator_syntax(conditions)):
+        details = " ".join(notice.detail for notice in notices + advice)
         raise InvalidRequestError(f"no hits as typed: {details}", **summary)
-    if notices:
+    if advice:
         # The details quote the user's values, which must stay out of logs.
         logger.warning(
             "no hits as typed, with notices=%s: see Client.search for their details", sorted(codes)
         )
+
+
+def _has_operator_syntax(value: object) -> bool:
+    if isinstance(value, str):
+        return bool(_OPERATOR_SYNTAX.search(value))
+    items = value.values() if isinstance(value, Mapping) else value if isinstance(value, Collection) else ()
+    return any(map(_has_operator_syntax, items))
 
 
 def _convert_hit(hit: Hit, summary: dict[str, Any]) -> Document:

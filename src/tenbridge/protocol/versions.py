@@ -79,6 +79,8 @@ class RolloutRecord(Struct, frozen=True, kw_only=True, tag=True):
     closure_revisions: tuple[tuple[str, int], ...] = ()
     # Every site and coordinator supports this level. It never decreases.
     feature_level: int = FIRST_LEVEL
+    # The newest of the accepted versions below `active` that were never active, for a registry's recovery.
+    skipped_versions: Annotated[tuple[int, ...], gate_field(2, is_ignorable=True)] = ()
 
     def get_closure_revision(self, site: str) -> int:
         return dict(self.closure_revisions).get(site, 0)

@@ -69,12 +69,18 @@ def select_recovered_manifests(
     ]
 
 
-def list_rollback_targets(manifests: Mapping[int, Manifest], active_version: int) -> list[Manifest]:
+def list_rollback_targets(
+    manifests: Mapping[int, Manifest], active_version: int, skipped_versions: Collection[int] = ()
+) -> list[Manifest]:
     """Return the versions in the order in which a full recovery tries their weights.
 
-    `active_version` is the highest that a record names. Versions above it were never built, and come last.
+    `active_version` is the highest that a record names. Those that were never active come last.
     """
-    versions = sorted(manifests, key=lambda version: (version <= active_version, version), reverse=True)
+    versions = sorted(
+        manifests,
+        key=lambda each: (each <= active_version and each not in skipped_versions, each),
+        reverse=True,
+    )
     return [manifests[version] for version in versions]
 
 

@@ -22,6 +22,8 @@ from tenbridge.rollout.quorums import (
 REPORT_FRESHNESS_S = 5.0
 # A sequence is `epoch << EPOCH_SHIFT` plus a counter, so it increases even when the registry is lost.
 EPOCH_SHIFT = 32
+# Every heartbeat carries the record.
+MAX_RECORDED_SKIPPED_VERSIONS = 256
 
 
 def get_epoch(record: RolloutRecord) -> int:
@@ -214,7 +216,7 @@ class RolloutState:
         """Only `active_version`, the confirmed one, is reported as active."""
         record = self.record
         newest_version = select_newest_model(self.manifests).model.version
-        skipped_versions = set(self.checkpoint.skipped_versions)
+        skipped_versions = {*self.checkpoint.skipped_versions, *record.skipped_versions}
 
         def get_state(manifest: Manifest) -> ModelState:
             version = manifest.model.version
@@ -268,6 +270,8 @@ class RolloutState:
         record = replace(record, initialized_sites=self._list_initialized_sites(record))
         record = replace(record, closure_revisions=self._list_closure_revisions(record))
         record = replace(record, feature_level=self._select_feature_level())
+        skipped_versions = tuple(sorted({*skipped_versions, *record.skipped_versions}))
+        record = replace(record, skipped_versions=self._list_recorded_versions(skipped_versions))
         if record == previous.record and get_epoch(record) == self.epoch:
             return None
         sequence = max(previous.record.sequence, self.epoch << EPOCH_SHIFT) + 1
@@ -277,6 +281,15 @@ class RolloutState:
 
     def apply_checkpoint(self, checkpoint: Checkpoint) -> None:
         self.checkpoint = checkpoint
+
+    def _list_recorded_versions(self, skipped_versions: tuple[int, ...]) -> tuple[int, ...]:
+        """A manifest names its own rejection."""
+        versions = [
+            each
+            for each in skipped_versions
+            if not (each in self.manifests and self.manifests[each].rejection_reason)
+        ]
+        return tuple(versions[-MAX_RECORDED_SKIPPED_VERSIONS:])
 
     def _select_feature_level(self) -> int:
         """A level that only a lost registry and a minority of sites knew of is adopted too."""

@@ -6,6 +6,8 @@
 
 /* A name that repeats a word has factorially many assignments. */
 enum { MAX_STEPS_PER_WORD = 1 << 10, MIN_STEP_LIMIT = 1 << 16 };
+/* After this many steps and one per word, a pass over the text excludes the names of which it lacks a required word. */
+enum { MIN_STEPS_BEFORE_EXCLUSION = 1 << 10 };
 /* Of the text's parts between a name's words, one may be a middle name. The others are initials, particles and titles. */
 enum { MAX_SKIPPED_PARTS = 3 };
 
@@ -14,6 +16,7 @@ typedef struct {
     const NameTable *table;
     uint8_t *matches;
     ptrdiff_t remaining_steps;
+    const uint32_t *absent_words; /* By name, the required words that the text lacks. May be NULL. */
 } Search;
 
 /* The words [first, stop) of the text are the `words` of a name. `name` is -1 before the first. */
@@ -89,14 +92,26 @@ static void record_match(Search *search, Assignment assignment) {
 
 static void extend_assignment(Search *search, Assignment assignment);
 
+/* Returns the first key that is not before those of `hash` and `name`. The first word of an assignment may be any name's. */
+static const NameKey *find_first_key(const NameTable *table, uint64_t hash, int name) {
+    const NameKey *first = find_name_key(table, hash), *stop = table->keys_end;
+    if (first == stop || first->hash != hash || (int)first->name >= name) return first;
+    while (first < stop) {
+        const NameKey *middle = first + (stop - first) / 2;
+        if (middle->hash == hash && (int)middle->name < name) first = middle + 1;
+        else stop = middle;
+    }
+    return first;
+}
+
 /* Tries each key of `hash`, with a kind in the mask `kinds`, for the text's words from `assignment.stop` to `stop`. */
 static void assign_words(Search *search, Assignment assignment, uint64_t hash, const Word *stop, unsigned kinds) {
     const NameTable *table = search->table;
-    for (const NameKey *key = find_name_key(table, hash); key < table->keys_end && key->hash == hash; key++) {
-        if (--search->remaining_steps < 0) return;
+    for (const NameKey *key = find_first_key(table, hash, assignment.name); key < table->keys_end && key->hash == hash; key++) {
+        if ((assignment.name >= 0 && key->name != assignment.name) || --search->remaining_steps < 0) return;
         uint32_t words = get_key_words(key);
         if (!(kinds >> key->kind & 1) || key->name >= table->name_count || search->matches[key->name] == EXACT_MATCH ||
-            (assignment.name >= 0 && key->name != assignment.name) || !words || (words & assignment.words))
+            (search->absent_words && search->absent_words[key->name]) || !words || (words & assignment.words))
             continue;
         if (table->names[key->name].touching_words >> key->first & 1 && assignment.last_index + 1 != key->first) continue;
         if (key->kind == INITIAL_KEY && key->length != 1 && assignment.stop->length != 1) continue;
@@ -153,9 +168,35 @@ static void extend_assignment(Search *search, Assignment assignment) {
     skip_middle_part(search, assignment, middle_stop);
 }
 
+static void clear_absent_words(Search *search, uint32_t *absent_words, uint64_t hash) {
+    const NameTable *table = search->table;
+    for (const NameKey *key = find_name_key(table, hash); key < table->keys_end && key->hash == hash && --search->remaining_steps >= 0; key++)
+        if (key->name < table->name_count) absent_words[key->name] &= ~get_key_words(key);
+}
+
+/* Tries at least the hashes of `assign_next_words`. An initial stands only for a word that is not required. */
+static void find_absent_words(Search *search, uint32_t *absent_words) {
+    for (size_t index = 0; index < search->table->name_count; index++) {
+        const Name *name = &search->table->names[index];
+        absent_words[index] = name->words & ~(name->middle_words | name->family_words);
+    }
+    for (const Word *word = search->text->words; word < search->text->end; word++) {
+        const Word *stop = find_punctuated_stop(word);
+        clear_absent_words(search, absent_words, word->hash);
+        if (stop) clear_absent_words(search, absent_words, join_words(word, stop).hash);
+        if (word + 1 < search->text->end) clear_absent_words(search, absent_words, join_words(word, word + 2).hash);
+    }
+    search->absent_words = absent_words;
+}
+
 bool match_names(const Text *text, const NameTable *table, uint8_t *matches) {
-    Search search = {text, table, matches, MIN_STEP_LIMIT + MAX_STEPS_PER_WORD * (text->end - text->words)};
-    for (const Word *word = text->words; word < text->end; word++)
+    ptrdiff_t word_count = text->end - text->words, step_limit = MIN_STEP_LIMIT + MAX_STEPS_PER_WORD * word_count;
+    Search search = {text, table, matches, step_limit, NULL};
+    uint32_t absent_words[MAX_NAME_COUNT];
+    for (const Word *word = text->words; word < text->end; word++) {
+        if (!search.absent_words && step_limit - search.remaining_steps > MIN_STEPS_BEFORE_EXCLUSION + word_count)
+            find_absent_words(&search, absent_words);
         assign_next_words(&search, (Assignment){word, word, .name = -1, .last_index = -1});
+    }
     return search.remaining_steps >= 0;
 }

@@ -3,8 +3,8 @@
  *   table = name_count:u64 Name[name_count] NameKey*
  *
  * A table holds only hashes, and is part of the protocol between sites. It lists every word at one edit from a name's
- * word, so the term index needs no keys for names. Keys ascend by hash. A table may come from another site, so every
- * index in it is checked where it is used. */
+ * word, so the term index needs no keys for names. Keys ascend by hash, and then by name. A table may come from
+ * another site, so every index in it is checked where it is used. */
 #pragma once
 
 #include "lookups.h"

@@ -40,7 +40,7 @@ def list_limited_sites(outcome: Outcome) -> list[str]:
 def describe_read_limit(sites: list[str]) -> str:
     return (
         f"a phrase or group_by needs more documents at sites={sites} than can be read within timeout_ms; "
-        "add a rarer term or a filter, or raise timeout_ms"
+        "add a rarer term or a filter, or raise timeout_ms; with names that repeat words, send fewer"
     )
 
 
