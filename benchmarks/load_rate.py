@@ -53,9 +53,9 @@ def write_export(path: Path, shape: str, byte_count: int) -> None:
 def measure_load(program: str, path: Path, options: list[str], node_count: int) -> dict[str, float]:
     directory = path.with_name("cluster")
 
-    def run_program(*arguments: str) -> str:
+    def run_program(*arguments: str, check: bool = True) -> str:
         command = [program, *arguments, "--directory", str(directory)]
-        return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
+        return subprocess.run(command, check=check, stdout=subprocess.PIPE, text=True).stdout
 
     try:
         run_program(
@@ -68,7 +68,8 @@ def measure_load(program: str, path: Path, options: list[str], node_count: int) 
             summary = json.loads(process.stdout.read())
             _, status, usage = os.wait4(process.pid, 0)
         duration_s = time.monotonic() - start_time
-        stored_count = json.loads(run_program("status", "--json"))["sites"][0]["document_count"]
+        # A replica that is still catching up gives exit code 1.
+        stored_count = json.loads(run_program("status", "--json", check=False))["sites"][0]["document_count"]
         if status or stored_count != summary["acknowledged"]:
             raise RuntimeError(f"status={status}, stored_count={stored_count}, summary={summary}")
     finally:

@@ -10,3 +10,5 @@
 **Not changed.** A cut at `-k` is what the user asked for, so it is reported without an error. A plain `search` keeps exit code 0 above the minimum coverage, because a person reads its `NOT SEARCHED` lines.
 
 **Tests.** `test_incomplete_csv_and_batch_say_so` and `test_status_fails_while_the_nodes_are_dead` in `tests/cli/test_commands.py`.
+
+**Cost.** A script that reads `status --json` of a site with a problem must accept exit code 1, as `benchmarks/load_rate.py` now does. An older reproduction script fails for that reason.

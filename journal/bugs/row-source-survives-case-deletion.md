@@ -11,3 +11,6 @@
 **Cost.** A client that sends this source must choose another.
 
 **Test.** `test_source_that_would_exclude_a_record_from_its_case_is_refused` in `tests/records/test_write_outcomes.py`.
+
+**Still open** for records that 0.2.0 has stored. Their term segments lack the key, so a fix must build every bank's term index again, or read every record at a case deletion. Neither was built.
+The expected failure is `test_stored_record_with_the_reserved_source_is_found_by_its_case` in `tests/known_issues/test_storage.py`.

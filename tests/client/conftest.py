@@ -104,6 +104,13 @@ def start_server(credentials):
 
 
 @pytest.fixture
+def stopped_server():
+    with socket.socket() as reserved:
+        reserved.bind(("127.0.0.1", 0))
+        yield SimpleNamespace(url=f"https://127.0.0.1:{reserved.getsockname()[1]}")
+
+
+@pytest.fixture
 def keep_url_order(monkeypatch):
     monkeypatch.setattr("tenbridge.client.hedging.shuffle_indexes", lambda count: list(range(count)))
 

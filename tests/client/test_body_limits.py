@@ -60,3 +60,10 @@ def test_deletions_and_lookups_are_split(start_server, create_client):
     assert [each for body in bodies for each in json.loads(body)["ids"]] == ids
     server, _ = start_proxy(start_server, json.loads)
     assert create_client(server).find_chunk_ids(ids) == ids
+
+
+def test_batch_is_split_while_the_other_server_is_down(start_server, create_client, stopped_server):
+    ids = [f"note-{index}" for index in range(500)]
+    server, _ = start_proxy(start_server, lambda body: {"acknowledged": len(json.loads(body)["ids"])})
+    client = create_client(stopped_server, server, write_retry_timeout_s=0)
+    assert client.delete_documents(ids).acknowledged == len(ids)

@@ -1,11 +1,9 @@
 import json
-import socket
 import subprocess
 import sys
 import time
 from dataclasses import make_dataclass
 from datetime import UTC, datetime
-from types import SimpleNamespace
 from urllib.parse import unquote
 
 import httpx
@@ -33,13 +31,6 @@ def create_search_reply(version):
         "missing_sites": [],
         "took_ms": 1,
     }
-
-
-@pytest.fixture
-def stopped_server():
-    with socket.socket() as reserved:
-        reserved.bind(("127.0.0.1", 0))
-        yield SimpleNamespace(url=f"https://127.0.0.1:{reserved.getsockname()[1]}")
 
 
 def test_retries_of_a_batch_share_one_idempotency_key(start_server, create_client):

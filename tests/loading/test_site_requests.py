@@ -69,6 +69,18 @@ def test_whole_float_names_the_case_of_its_integer(client):
     assert read_texts(client, "float", "fraction") == [None, "a"]
 
 
+@pytest.mark.parametrize(
+    ("value", "case_id"),
+    [(1e100, 10**100), (1.2345678901234567e19, 12345678901234567000)],
+    ids=["e100", "e19"],
+)
+def test_large_float_names_the_case_of_its_digits(client, value, case_id):
+    client.put_document("large float", "a", {"case_id": value})
+    assert [each.case_id for each in client.list_case_documents([str(case_id)])] == [str(case_id)]
+    client.delete_cases([str(case_id)])
+    assert read_texts(client, "large float") == [None]
+
+
 def test_load_cancels_the_requests_of_an_interrupted_load_only(client, load_csv):
     pending_writes = PendingWrites("https://another-gateway")
     abandoned, running = (

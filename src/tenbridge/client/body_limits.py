@@ -1,19 +1,14 @@
 """Splits the requests that a proxy refuses for their size. No body of the SDK exceeds a gateway's limit."""
 
 from collections.abc import Callable
-from http import HTTPStatus
 from typing import TypeVar
 
+from tenbridge.client.responses import is_body_too_large as is_body_too_large
 from tenbridge.client.session import Operation
-from tenbridge.errors import TenbridgeError, UnexpectedResponseError
+from tenbridge.errors import TenbridgeError
 
 ItemT = TypeVar("ItemT")
 ResultT = TypeVar("ResultT")
-
-
-def is_body_too_large(error: TenbridgeError) -> bool:
-    is_foreign = isinstance(error, UnexpectedResponseError)
-    return is_foreign and error.fields.get("status") == HTTPStatus.REQUEST_ENTITY_TOO_LARGE
 
 
 def send_in_parts(

@@ -60,6 +60,11 @@ def decode_response(response: httpx.Response, decode: Callable[[bytes], T]) -> T
     return error
 
 
+def is_body_too_large(error: TenbridgeError) -> bool:
+    is_foreign = isinstance(error, UnexpectedResponseError)
+    return is_foreign and error.fields.get("status") == HTTPStatus.REQUEST_ENTITY_TOO_LARGE
+
+
 def _restore_problem(response: httpx.Response) -> TenbridgeError:
     members = msgspec.json.decode(response.content, type=dict[str, Any])
     problem = msgspec.convert(members, _Problem)

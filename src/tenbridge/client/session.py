@@ -23,7 +23,7 @@ from tenbridge.client.abandoned_writes import AbandonedWrite, AbandonedWrites
 from tenbridge.client.hedging import SearchHedger, ServerOrder
 from tenbridge.client.pacing import BatchPacer
 from tenbridge.client.process_local import ProcessLocal
-from tenbridge.client.responses import decode_content, decode_response
+from tenbridge.client.responses import decode_content, decode_response, is_body_too_large
 from tenbridge.errors import (
     ConfigurationError,
     InvalidRequestError,
@@ -266,10 +266,7 @@ class Session:
                 if isinstance(result, TenbridgeError):
                     raise result
                 return result
-            # A server's own refusal explains more than another server's refused connection.
-            error = min(
-                errors.values(), key=lambda each: (not each.retryable, isinstance(each, UnreachableError))
-            )
+            error = _select_error(list(errors.values()))
             delay_s = min(waits_s.values()) + next(backoff_delays_s)
             waits_s = {index: max(wait_s - delay_s, 0) for index, wait_s in waits_s.items()}
             # Until a server has been reached, a wrong URL is more likely than an outage worth waiting for.
@@ -319,6 +316,17 @@ class Session:
         if isinstance(response, TenbridgeError):
             return response
         return decode_response(response, decode)
+
+
+def _select_error(errors: list[TenbridgeError]) -> TenbridgeError:
+    """A server's own refusal explains more than another server's refused connection.
+
+    If every reachable server refuses the body's size, a split is sooner than the return of another server.
+    """
+    answers = [each for each in errors if not isinstance(each, ConnectError)]
+    if answers and all(map(is_body_too_large, answers)):
+        return answers[0]
+    return min(errors, key=lambda each: (not each.retryable, isinstance(each, UnreachableError)))
 
 
 def _warn_of_write(write: AbandonedWrite, error: TenbridgeError) -> None:

@@ -1,5 +1,6 @@
 """The case that a document belongs to."""
 
+from decimal import Decimal
 from typing import NamedTuple
 
 import msgspec
@@ -8,6 +9,7 @@ from tenbridge.protocol.chunk_ids import OWN_CASE_SOURCE
 from tenbridge.protocol.documents import Document
 
 CASE_FIELD = "case_id"
+_MAX_EXACT_DIGITS = 15
 
 _decode_metadata = msgspec.json.Decoder(dict).decode
 
@@ -27,6 +29,18 @@ def get_group(document: Document) -> Group | None:
 
 def get_document_case_id(document: Document) -> str | None:
     return None if document.source == OWN_CASE_SOURCE else get_case_id(document.metadata)
+
+
+def get_written_case_id(document: Document) -> str | None:
+    """Like `get_document_case_id`, but a large double names its decimal digits, as in the term index.
+
+    Log commands keep its binary value, on which the replicas of all releases must agree.
+    """
+    case_id = get_document_case_id(document)
+    if case_id is not None and len(case_id) > _MAX_EXACT_DIGITS:
+        value = _decode_metadata(document.metadata)[CASE_FIELD]
+        return str(int(Decimal(repr(value)))) if type(value) is float else case_id
+    return case_id
 
 
 def get_case_id(metadata: bytes) -> str | None:

@@ -31,7 +31,7 @@ from tenbridge.protocol.documents import (
 )
 from tenbridge.protocol.method import Identity
 from tenbridge.protocol.write_keys import CASE_CHUNK_NUMBER
-from tenbridge.storage.cases import get_document_case_id
+from tenbridge.storage.cases import get_written_case_id
 from tenbridge.storage.commands import DeleteRecordRowsCommand
 from tenbridge.storage.document_store import DocumentReader
 from tenbridge.storage.rows import RowSnapshot
@@ -195,7 +195,7 @@ def _verify_rows(
     for start in range(0, len(rows), MAX_ENTRY_ITEMS):
         part = rows[start : start + MAX_ENTRY_ITEMS]
         for row, document in zip(part, reader.read_documents(part), strict=True):
-            case_id = get_document_case_id(document)
+            case_id = get_written_case_id(document)
             if case_id is not None and (case_id.strip() if ignore_padding else case_id) in case_ids:
                 documents[row] = CaseDocument(document.id, case_id, document.is_chunk, document.source)
     return documents
