@@ -80,12 +80,13 @@ def analyze_file(path: Path, window: Window) -> Analysis:
             else:
                 miss_reasons[miss_reason] += 1
         timings[row] = offset, record.send_time, record.receive_time, latency, version, record.is_hedge
+    ndcg = _rate_relevance(_select_rated_records(records, timings), window, checker)
     random.Random(0).shuffle(complete)
     samples = [
         Answer(record, decode_search_response(record.body))
         for record in complete[: window.options.sample_count]
     ]
-    return Analysis(timings, miss_reasons, violations, samples, _rate_relevance(complete, window, checker))
+    return Analysis(timings, miss_reasons, violations, samples, ndcg)
 
 
 def _check_record(
@@ -113,17 +114,28 @@ def _check_record(
     return response.model_version, None
 
 
+def _select_rated_records(records: list[SearchRecord], timings: NDArray[np.void]) -> list[SearchRecord]:
+    """Return the first scheduled queries of each kind, except misses. Runs of one schedule share them."""
+    counts: Counter[QueryKind] = Counter()
+    selected = []
+    for row in np.argsort(timings["offset"], kind="stable"):
+        if timings[row]["offset"] >= 0 and counts[kind := records[row].query.kind] < _NDCG_SAMPLES_PER_KIND:
+            counts[kind] += 1
+            if timings[row]["latency"] < NEVER:
+                selected.append(records[row])
+    return selected
+
+
 def _rate_relevance(
     records: list[SearchRecord], window: Window, checker: ResponseChecker
 ) -> dict[str, list[float]]:
     corpus = window.dataset.get_corpus()
     ndcg = defaultdict(list)
-    for kind in QueryKind:
-        for record in [record for record in records if record.query.kind == kind][:_NDCG_SAMPLES_PER_KIND]:
-            response = decode_search_response(record.body)
-            lists = {kind.name.lower(): response.hits}
-            if kind == QueryKind.IDENTIFIER and response.identifier_hits is not None:
-                lists["identifier_hits"] = response.identifier_hits
-            for name, hits in lists.items():
-                ndcg[name].append(compute_ndcg(corpus, checker.site_numbers, record.query, hits))
+    for record in records:
+        response, kind = decode_search_response(record.body), QueryKind(record.query.kind)
+        lists = {kind.name.lower(): response.hits}
+        if kind == QueryKind.IDENTIFIER and response.identifier_hits is not None:
+            lists["identifier_hits"] = response.identifier_hits
+        for name, hits in lists.items():
+            ndcg[name].append(compute_ndcg(corpus, checker.site_numbers, record.query, hits))
     return ndcg

@@ -1,9 +1,9 @@
-"""nDCG@10 of the same queries through the API of several prepared clusters, by default and exactly.
+"""nDCG@10 of the same queries through the API of several prepared clusters, for each kind of query.
 
 python -m benchmarks.ranking_quality OLD_DIRECTORY NEW_DIRECTORY
 
-Each directory is a running result of `benchmarks.run --prepare-only`, all with one dataset. Differences are
-paired, and relative to the first cluster's default search.
+Each directory is a result of `benchmarks.run --prepare-only`, all with one dataset. It keeps its ratings, so
+its cluster must run only when it is first rated. Differences are paired, and relative to the first directory.
 """
 
 import argparse
@@ -20,6 +20,8 @@ from benchmarks.preparation import read_preparation, wait_until_settled
 from benchmarks.profiles import Dataset
 from benchmarks.records import decode_search_response
 
+_QUERIES_PER_BATCH = 10_000
+
 
 def rate_queries(directory: Path, dataset: Dataset, queries: list[Query], is_exact: bool) -> np.ndarray:
     corpus, values = dataset.get_corpus(), []
@@ -34,27 +36,39 @@ def rate_queries(directory: Path, dataset: Dataset, queries: list[Query], is_exa
     return np.array(values)
 
 
+def select_queries(dataset: Dataset, count: int, seed: int) -> list[Query]:
+    """Return the first `count` queries of each kind."""
+    generator = QueryGenerator(dataset.get_corpus(), dataset.site_sizes, seed)
+    queries: dict[QueryKind, list[Query]] = {kind: [] for kind in QueryKind}
+    while min(map(len, queries.values())) < count:
+        for query in generator.generate_queries(_QUERIES_PER_BATCH):
+            queries[query.kind].append(query)
+    return [query for each in queries.values() for query in each[:count]]
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("directories", type=Path, nargs="+")
-    parser.add_argument("--queries", type=int, default=3_000)
+    parser.add_argument("--queries", type=int, default=2_000, help="of each kind")
     parser.add_argument("--seed", type=int, default=1, help="of the queries")
+    parser.add_argument("--exact", action="store_true")
     options = parser.parse_args()
     dataset = read_preparation(options.directories[0]).dataset
-    generator = QueryGenerator(dataset.get_corpus(), dataset.site_sizes, options.seed)
-    queries = generator.generate_queries(options.queries)
-    kinds, baseline = np.array([each.kind for each in queries]), None
-    groups = {"mix": kinds >= 0} | {kind.name.lower(): kinds == kind for kind in QueryKind}
+    queries, baseline = select_queries(dataset, options.queries, options.seed), None
     for directory in options.directories:
-        for is_exact in (False, True):
-            values = rate_queries(directory, dataset, queries, is_exact)
-            baseline = values if baseline is None else baseline
-            cells = [
-                f"{name} {values[group].mean():.4f} ({(values - baseline)[group].mean():+.4f}, "
-                f"standard error {(values - baseline)[group].std() / np.sqrt(group.sum()):.4f})"
-                for name, group in groups.items()
-            ]
-            print(f"{directory.name}, exact={is_exact}: {'; '.join(cells)}", flush=True)
+        path = (
+            directory / f"ndcg-{options.queries}-{options.seed}-{'exact' if options.exact else 'default'}.npy"
+        )
+        if not path.exists():
+            np.save(path, rate_queries(directory, dataset, queries, options.exact))
+        values = np.load(path).reshape(len(QueryKind), -1)
+        baseline = values if baseline is None else baseline
+        cells = [
+            f"{kind.name.lower()} {row.mean():.4f} ({differences.mean():+.4f}, "
+            f"standard error {differences.std() / np.sqrt(len(row)):.4f})"
+            for kind, row, differences in zip(QueryKind, values, values - baseline, strict=True)
+        ]
+        print(f"{directory.name}: {'; '.join(cells)}", flush=True)
 
 
 if __name__ == "__main__":

@@ -74,6 +74,7 @@ class Driver:
         return [
             f"--sites={self._dataset.site_count}",
             f"--nodes-per-site={arguments.nodes_per_site}",
+            f"--replicas={min(arguments.nodes_per_site, 3)}",
             f"--gateways-per-site={gateway_count}",
         ]
 

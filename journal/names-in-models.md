@@ -7,6 +7,8 @@ documents on), the hashed encoder's feature frequencies (no threshold), and the 
 documents of one site was detected in every test, and one in a single document in 86 to 89% with a shadow model.
 The only defence was `excluded_terms`. A fix was allowed to cost 0.01 nDCG@10 of the default ranking.
 
+The limit of 16,384 words below was [removed later](bugs/vocabulary-drops-shared-words.md).
+
 ## Options
 
 The rates are true-positive rates with a shadow model.

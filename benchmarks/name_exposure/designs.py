@@ -9,7 +9,12 @@ from numpy.typing import NDArray
 
 from tenbridge.training.samples import SiteSample
 from tenbridge.training.vocabulary import Vocabulary, select_words
-from tenbridge.training.vocabulary_sum import mark_words, select_shared_cells
+from tenbridge.training.vocabulary_sum import (
+    create_vocabulary_filter,
+    mark_words,
+    measure_marked_share,
+    select_shared_cells,
+)
 
 
 class Design:
@@ -34,9 +39,12 @@ class SharedWords(Design):
     filters_pairs: bool = True
 
     def filter_samples(self, samples: Sequence[SiteSample]) -> Sequence[SiteSample]:
-        key, site_count = secrets.token_bytes(32), len(samples)
-        counters = sum(mark_words(select_words(sample), key, site_count) for sample in samples)
-        vocabulary = Vocabulary(select_shared_cells(counters, site_count, self.min_holding_sites), key)
+        key, next_filter = secrets.token_bytes(32), create_vocabulary_filter(len(samples))
+        while next_filter is not None:
+            block_count, word_count = next_filter.block_count, next_filter.max_site_words
+            counters = sum(mark_words(select_words(each, word_count), key, block_count) for each in samples)
+            next_filter = next_filter.choose_replacement(measure_marked_share(counters, block_count))
+        vocabulary = Vocabulary(select_shared_cells(counters, block_count, self.min_holding_sites), key)
         return [
             SiteSample(
                 vocabulary.filter_pairs(sample.pairs) if self.filters_pairs else sample.pairs,

@@ -11,15 +11,23 @@ from msgspec.structs import replace
 
 from tenbridge.encoder.features import extract_features
 from tenbridge.encoder.hashed import HashedEncoder
+from tenbridge.encoder.lexical import extract_terms
 from tenbridge.encoder.loading import load_encoder
-from tenbridge.protocol.training import RUN_ROUND_STEP, StepRequest, SumKind, TrainStep
+from tenbridge.protocol.training import (
+    RUN_ROUND_STEP,
+    WORDS_PER_FILTER_BLOCK,
+    StepRequest,
+    SumKind,
+    TrainStep,
+)
+from tenbridge.training import vocabulary_sum
 from tenbridge.training.coordinator_round import CoordinatorRound, Phase
 from tenbridge.training.errors import RoundFailedError, RoundProtocolError
 from tenbridge.training.jobs import EvaluateJob, MarkWordsJob, SelectWordsJob, TrainJob
 from tenbridge.training.samples import SiteSample, split_pairs
 from tenbridge.training.vocabulary import Vocabulary, select_words
 from tenbridge.training.vocabulary_sum import (
-    MAX_SITE_WORDS,
+    create_vocabulary_filter,
     create_vocabulary_layout,
     mark_words,
     select_shared_cells,
@@ -38,9 +46,22 @@ MEMBERS = SITES[:SITE_COUNT]
 
 
 def create_vocabulary(site_texts):
-    site_count = len(site_texts)
-    counters = sum(mark_words(select_words(SiteSample([], texts)), KEY, site_count) for texts in site_texts)
-    return Vocabulary(select_shared_cells(counters, site_count), KEY)
+    """Uses the smallest filter, in the form that needs no check for collisions."""
+    vocabulary_filter = create_vocabulary_filter(len(site_texts))._replace(is_truncating=True)
+    block_count, word_count = vocabulary_filter.block_count, vocabulary_filter.max_site_words
+    counters = sum(
+        mark_words(select_words(SiteSample([], texts), word_count), KEY, block_count) for texts in site_texts
+    )
+    return Vocabulary(select_shared_cells(counters, block_count), KEY)
+
+
+def create_random_words(count, seed):
+    generator = random.Random(seed)
+    return ["".join(generator.choices(string.ascii_lowercase, k=12)) for _ in range(count)]
+
+
+def join_words(words):
+    return [" ".join(words[start : start + 100]) for start in range(0, len(words), 100)]
 
 
 def create_common_sample(seed, suffix=""):
@@ -82,11 +103,14 @@ def test_pair_without_a_remaining_word_is_left_out():
 def test_collisions_of_full_samples_admit_no_word_of_one_site():
     generator = random.Random(0)
     site_words = [
-        ["".join(generator.choices(string.ascii_lowercase, k=12)) for _ in range(MAX_SITE_WORDS + 100)]
+        [
+            "".join(generator.choices(string.ascii_lowercase, k=12))
+            for _ in range(WORDS_PER_FILTER_BLOCK + 100)
+        ]
         for _ in range(4)
     ]
     site_texts = [[" ".join([*words, "wire"]), "wire"] for words in site_words]
-    assert len(select_words(SiteSample([], site_texts[0]))) == MAX_SITE_WORDS
+    assert len(select_words(SiteSample([], site_texts[0]), WORDS_PER_FILTER_BLOCK)) == WORDS_PER_FILTER_BLOCK
     assert create_vocabulary(site_texts).filter_text(site_texts[0][0]).split() == ["wire"]
 
 
@@ -123,6 +147,9 @@ async def test_model_depends_on_a_name_only_if_three_sites_hold_it(
         load_common_samples(consortium)
         for node in consortium.list_nodes():
             node.run_isolated = node.run
+        # The average length counts every word, so each holder first has a name of its own.
+        for index, name in enumerate([" Lopez", " Nakamura", " Schmidt"][:holder_count]):
+            consortium.nodes[index][0].sample = create_common_sample(index, name)
         without_name = load_candidate(consortium, await consortium.run_round(1))
         for index in range(holder_count):
             consortium.nodes[index][0].sample = create_common_sample(index, " Okonkwo")
@@ -142,6 +169,59 @@ async def test_model_depends_on_a_name_only_if_three_sites_hold_it(
     assert changed_rows.any()
     assert common_rows.issuperset(np.flatnonzero(changed_rows)) != is_published
     assert model.score_documents("Okonkwo", ["cash deposit", "cash Okonkwo", "wire fee"]).argmax() == 1
+
+
+@pytest.fixture
+def counted_words(monkeypatch):
+    """The words that reach the statistics of any site."""
+    words, count_statistics = set(), HashedEncoder.count_statistics
+
+    def record_words(encoder, texts):
+        words.update(" ".join(texts).split())
+        return count_statistics(encoder, texts)
+
+    monkeypatch.setattr(HashedEncoder, "count_statistics", record_words)
+    return words
+
+
+@run_in_event_loop
+async def test_all_words_of_three_sites_are_kept_however_many_there_are(tmp_path, counted_words):
+    """The first filter overflows. It would admit about 20 of the words of two sites."""
+    shared_words, private_words = create_random_words(20_000, 0), create_random_words(100_000, 1)
+    async with start_consortium(tmp_path, 3, vocabulary_member_count=3) as consortium:
+        for node, words in zip(consortium.list_nodes(), (private_words, private_words, []), strict=True):
+            node.sample = SiteSample([], join_words(words + shared_words))
+        outcome = await consortium.run_round(1)
+        assert counted_words.issuperset(shared_words)
+        assert len(counted_words.intersection(private_words)) <= 3
+        assert consortium.recorded_phases.count("vocabulary") == 2
+        assert "vocabulary_word_limit" not in outcome.evaluation
+
+        consortium.base_manifest = replace(consortium.base_manifest, evaluation=outcome.evaluation)
+        await consortium.run_round(2)
+        assert consortium.recorded_phases.count("vocabulary") == 3
+
+
+@run_in_event_loop
+async def test_words_beyond_the_largest_filter_are_reported(tmp_path, monkeypatch, counted_words):
+    monkeypatch.setattr(vocabulary_sum, "_MAX_BLOCK_COUNT", 6)
+    private_words = create_random_words(70_000, 1)
+    async with start_consortium(tmp_path, 3, vocabulary_member_count=3) as consortium:
+        for node, words in zip(consortium.list_nodes(), (private_words, private_words, []), strict=True):
+            node.sample = SiteSample([], [*join_words(words), "wire fee", "fee wire"])
+        outcome = await consortium.run_round()
+    assert counted_words == {"wire", "fee"}
+    assert outcome.evaluation["vocabulary_word_limit"] == WORDS_PER_FILTER_BLOCK
+
+
+@run_in_event_loop
+async def test_average_length_counts_the_words_outside_the_vocabulary(tmp_path):
+    texts = [f"wire fee {' '.join(create_random_words(8, seed))}" for seed in range(SITE_COUNT)]
+    async with start_consortium(tmp_path, SITE_COUNT) as consortium:
+        for node, text in zip(consortium.list_nodes(), texts, strict=True):
+            node.sample = SiteSample([], [text])
+        lexical = load_candidate(consortium, await consortium.run_round()).lexical
+    assert lexical.average_length == extract_terms(texts).total_length / SITE_COUNT == 10
 
 
 @run_in_event_loop

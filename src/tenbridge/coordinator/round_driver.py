@@ -38,7 +38,13 @@ from tenbridge.training.quorum import QuorumPolicy
 from tenbridge.training.release_gate import RoundPlan, decide_release
 from tenbridge.training.statements import StatementVerifier
 from tenbridge.training.statistics import create_layouts
-from tenbridge.training.vocabulary_sum import create_vocabulary_layout, select_shared_cells
+from tenbridge.training.vocabulary_sum import (
+    VocabularyFilter,
+    create_vocabulary_filter,
+    create_vocabulary_layout,
+    measure_marked_share,
+    select_shared_cells,
+)
 from tenbridge.transport.network import Network
 from tenbridge.transport.peer import PING_TIMEOUT_S, Peer
 
@@ -54,6 +60,8 @@ _TRAIN_HEDGE_SHARE = 1 / 3
 # Each download holds one payload in memory.
 _MAX_DOWNLOADS = 12
 MAX_ATTEMPTS = 4
+# In a manifest's `evaluation`: the size of the next round's filter, and the limit of a truncating filter.
+_BLOCK_COUNT_KEY, _WORD_LIMIT_KEY = "vocabulary_block_count", "vocabulary_word_limit"
 
 
 class RoundOutcome(Struct, frozen=True, kw_only=True):
@@ -83,6 +91,7 @@ class _Attempt(Struct):
     start_time: float
     timeout_s: float
     running_sums: list[CoordinatorRound]
+    vocabulary_filter: VocabularyFilter
     avoided_nodes: frozenset[str] = frozenset()
     lost_nodes: dict[str, str] = {}
     can_unmask: bool = False
@@ -102,6 +111,7 @@ class _Attempt(Struct):
             now,
             timeout_s,
             self.running_sums,
+            self.vocabulary_filter,
             self.avoided_nodes.union(self.lost_nodes),
         )
 
@@ -112,6 +122,11 @@ class _Vocabulary(Struct):
     shared_cells: bytes
     peers: dict[str, list[Peer]]
     dropout_reasons: dict[str, str]
+    evaluation: dict[str, float]
+
+
+class _FilterOverflowError(Exception):
+    """The vocabulary's sum was too full to be used. The attempt's `vocabulary_filter` has been replaced."""
 
 
 async def execute_round(
@@ -134,18 +149,26 @@ async def execute_round(
     timeout = asyncio.timeout(settings.round_timeout_s * _TIMEOUT_SHARE)
     try:
         async with timeout:
-            attempt = _Attempt(round_number, 0, read_clock(), settings.round_timeout_s, running_sums)
+            block_count = plan.base.evaluation.get(_BLOCK_COUNT_KEY, 0)
+            vocabulary_filter = create_vocabulary_filter(len(members), block_count)
+            attempt = _Attempt(
+                round_number, 0, read_clock(), settings.round_timeout_s, running_sums, vocabulary_filter
+            )
+            failure_count = 0
             while True:
                 try:
                     return await _execute_attempt(
                         attempt, plan, members, network, models, settings, record_phase
                     )
+                except _FilterOverflowError:
+                    logger.info("round=%d starts again with %s", round_number, attempt.vocabulary_filter)
                 except RoundFailedError as error:
-                    is_last_attempt = attempt.can_unmask or attempt.index + 1 == MAX_ATTEMPTS
+                    failure_count += 1
+                    is_last_attempt = attempt.can_unmask or failure_count == MAX_ATTEMPTS
                     if is_last_attempt or not await attempt.can_replace_node(network):
                         raise
                     logger.warning("round=%d starts again, because: %s", round_number, error.detail)
-                    attempt = attempt.create_successor()
+                attempt = attempt.create_successor()
     except InvalidModelError as error:
         raise RoundFailedError(f"round={round_number} produced an unusable model: {error.detail}") from error
     except TimeoutError as error:
@@ -190,16 +213,17 @@ async def _execute_attempt(
             start_time,
             splits_by_query=plan.splits_by_query,
             has_vocabulary=vocabulary is not None,
+            max_word_count=attempt.vocabulary_filter.max_site_words,
         )
         return _PhaseDriver(state, network, members, attempt, vocabulary)
 
     start_time, timeout_s, vocabulary = attempt.start_time, attempt.timeout_s, None
     if len(members) >= settings.vocabulary_member_count:
-        layout = create_vocabulary_layout(len(members))
+        layout = create_vocabulary_layout(attempt.vocabulary_filter.block_count)
         driver = create_driver(
             SumKind.VOCABULARY, layout, start_time, _VOCABULARY_TIME_SHARE * timeout_s, None
         )
-        vocabulary = await _sum_vocabulary(driver, record_phase)
+        vocabulary = await _sum_vocabulary(driver, attempt, record_phase)
         start_time = read_clock()
         timeout_s -= start_time - attempt.start_time
     layouts = await asyncio.to_thread(create_layouts, encoder, len(members))
@@ -248,7 +272,9 @@ async def _execute_attempt(
         encoder=encoder.configuration,
         contributors=evaluator.state.contributors,
         private_updates=policy.has_private_updates,
-        evaluation=decision.evaluation | {"reference_version": float(reference.version)},
+        evaluation=decision.evaluation
+        | {"reference_version": float(reference.version)}
+        | (vocabulary.evaluation if vocabulary else {}),
         rejection_reason=decision.rejection_reason,
         statistics_contributors=sums[SumKind.STATISTICS].contributors if SumKind.STATISTICS in sums else (),
         counted_document_count=candidate.lexical.document_count,
@@ -258,7 +284,7 @@ async def _execute_attempt(
 
 
 async def _sum_vocabulary(
-    driver: "_PhaseDriver", record_phase: Callable[[str, float], Awaitable[None]]
+    driver: "_PhaseDriver", attempt: _Attempt, record_phase: Callable[[str, float], Awaitable[None]]
 ) -> _Vocabulary:
     """Another attempt may follow this unmasking: its sum has another key, so no difference can be taken."""
     state = driver.state
@@ -268,8 +294,21 @@ async def _sum_vocabulary(
         if driver.failure_reason is not None:
             raise RoundFailedError(f"the vocabulary was not summed: {driver.failure_reason}")
     _, counters = await asyncio.to_thread(state.compute_aggregate)
-    shared_cells = await asyncio.to_thread(select_shared_cells, counters, state.masked_sum.layout.site_count)
-    return _Vocabulary(shared_cells, driver.peers, state.dropout_reasons)
+    used_filter = attempt.vocabulary_filter
+    marked_share = await asyncio.to_thread(measure_marked_share, counters, used_filter.block_count)
+    if (replacement := used_filter.choose_replacement(marked_share)) is not None:
+        attempt.vocabulary_filter = replacement
+        raise _FilterOverflowError
+    evaluation = {_BLOCK_COUNT_KEY: float(used_filter.fit_size(marked_share).block_count)}
+    if used_filter.is_truncating:
+        evaluation[_WORD_LIMIT_KEY] = float(used_filter.max_site_words)
+        logger.warning(
+            "round=%d has more words than the largest vocabulary, so each site marked only word_count=%d",
+            state.number,
+            used_filter.max_site_words,
+        )
+    shared_cells = await asyncio.to_thread(select_shared_cells, counters, used_filter.block_count)
+    return _Vocabulary(shared_cells, driver.peers, state.dropout_reasons, evaluation)
 
 
 async def _run_phase(

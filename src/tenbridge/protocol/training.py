@@ -1,10 +1,11 @@
 """Federated rounds (docs/internals/training.md). The coordinator asks each site to run one step per phase."""
 
 from enum import StrEnum
-from typing import Literal
+from typing import Annotated, Literal
 
 from msgspec import Struct
 
+from tenbridge.protocol.feature_levels import gate_field
 from tenbridge.protocol.method import Caller, Empty, Method
 
 
@@ -15,6 +16,9 @@ class SumKind(StrEnum):
     STATISTICS = "statistics"
     VOCABULARY = "vocabulary"
 
+
+# The unit of the size of the vocabulary's filter. A node of level 1 marks at most this many words.
+WORDS_PER_FILTER_BLOCK = 1 << 14
 
 # These pass through the phases together, after the vocabulary if the round has one.
 MODEL_SUM_KINDS = (SumKind.WEIGHTS, SumKind.STATISTICS)
@@ -79,6 +83,8 @@ class TrainStep(Struct, frozen=True, tag=True):
     """Result: a signed `KeyAdvertisement` or `Abstention`. The site discards the round after `timeout_s`.
 
     With `has_vocabulary`, the node must have received STORE_VOCABULARY in this attempt.
+    For the vocabulary's own sum, `site_count` is the number of the filter's blocks, which is at least that of
+    the sites, and a site marks its `max_word_count` most frequent words.
     """
 
     base_sha256: str
@@ -86,6 +92,7 @@ class TrainStep(Struct, frozen=True, tag=True):
     timeout_s: float
     splits_by_query: bool = False
     has_vocabulary: bool = False
+    max_word_count: Annotated[int, gate_field(2, is_ignorable=True)] = WORDS_PER_FILTER_BLOCK
 
 
 class ShareStep(Struct, frozen=True, tag=True):

@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 
 from tenbridge.errors import CorruptionError, NotFoundError, TenbridgeError
 from tenbridge.protocol.training import (
+    WORDS_PER_FILTER_BLOCK,
     Abstention,
     ConfirmStep,
     EncryptedShares,
@@ -83,6 +84,7 @@ class CoordinatorRound:
         *,
         splits_by_query: bool = False,
         has_vocabulary: bool = False,
+        max_word_count: int = WORDS_PER_FILTER_BLOCK,
     ) -> None:
         self.number = verifier.round_number
         self.kind = verifier.kind
@@ -94,7 +96,7 @@ class CoordinatorRound:
         # Dropped because the node with their secrets restarted, failed or fell silent.
         self.interrupted_sites: set[str] = set()
         self._train_step = TrainStep(
-            base_sha256, layout.site_count, timeout_s, splits_by_query, has_vocabulary
+            base_sha256, layout.site_count, timeout_s, splits_by_query, has_vocabulary, max_word_count
         )
         self._policy = policy
         self._verifier = verifier

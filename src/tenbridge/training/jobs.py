@@ -35,6 +35,7 @@ class SelectWordsJob(Struct, frozen=True, tag=True):
 
     directory: str
     excluded_terms: tuple[str, ...]
+    max_word_count: int
 
 
 class TrainJob(Struct, frozen=True, tag=True):
@@ -137,7 +138,7 @@ def run_training_job(job: TrainingJob) -> Struct:
 
 def _select_words(job: SelectWordsJob, directory: Path) -> TrainResult:
     sample = _read_sample(directory).remove_identifiers(job.excluded_terms)
-    (directory / _WORDS_FILE).write_bytes(msgspec.msgpack.encode(select_words(sample)))
+    (directory / _WORDS_FILE).write_bytes(msgspec.msgpack.encode(select_words(sample, job.max_word_count)))
     write_sample(directory, sample)
     return TrainResult({} if sample.texts or sample.pairs else {SumKind.VOCABULARY: "no documents"})
 
@@ -165,7 +166,7 @@ def _train_update(job: TrainJob, directory: Path) -> TrainResult:
     reasons: dict[SumKind, AbstentionReason] = {}
     if sample.texts:
         texts = sample.texts if vocabulary is None else list(map(vocabulary.filter_text, sample.texts))
-        statistics = count_statistics(encoder, texts)
+        statistics = count_statistics(encoder, texts, sample.texts)
         _write_payload(job, encoder, SumKind.STATISTICS, np.empty(0, np.float32), statistics)
     else:
         reasons[SumKind.STATISTICS] = "no documents"

@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from tenbridge.encoder.base import Encoder
-from tenbridge.encoder.lexical import TERM_COUNTS_SIZE, count_terms
+from tenbridge.encoder.lexical import TERM_COUNTS_SIZE, TOTAL_LENGTH_INDEX, count_terms, extract_terms
 from tenbridge.protocol.training import SumKind
 from tenbridge.training.payload import PayloadLayout
 
@@ -18,8 +18,14 @@ def create_layouts(encoder: Encoder, site_count: int) -> dict[SumKind, PayloadLa
     }
 
 
-def count_statistics(encoder: Encoder, texts: Sequence[str]) -> NDArray[np.uint32]:
-    return np.concatenate([count_terms(texts), encoder.count_statistics(texts)])
+def count_statistics(
+    encoder: Encoder, texts: Sequence[str], unfiltered_texts: Sequence[str] | None = None
+) -> NDArray[np.uint32]:
+    """If a vocabulary has filtered `texts`, the total length is that of `unfiltered_texts`, as served."""
+    term_counts = count_terms(texts)
+    if unfiltered_texts is not None:
+        term_counts[TOTAL_LENGTH_INDEX] = extract_terms(unfiltered_texts).total_length
+    return np.concatenate([term_counts, encoder.count_statistics(texts)])
 
 
 def split_statistics(statistics: NDArray[np.uint32]) -> tuple[NDArray[np.uint32], NDArray[np.uint32]]:

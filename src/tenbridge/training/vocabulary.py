@@ -11,19 +11,19 @@ from itertools import chain
 
 from tenbridge.encoder.features import get_character_classes, normalize_text
 from tenbridge.training.samples import Pair, SiteSample
-from tenbridge.training.vocabulary_sum import MAX_SITE_WORDS, compute_cells, decode_shared_cells
+from tenbridge.training.vocabulary_sum import compute_cells, decode_shared_cells
 
 # The hashed encoder's tokens, in a text whose characters are replaced by their `CharacterClass`.
 _TOKEN = re.compile("\1[\1\3\4]*|[\2\U00020000-\U0003ffff][\3\4]*")
 
 
-def select_words(sample: SiteSample) -> list[str]:
-    """Return the MAX_SITE_WORDS words that occur in the most distinct texts and queries of `sample`."""
+def select_words(sample: SiteSample, max_word_count: int) -> list[str]:
+    """Return the `max_word_count` words that occur in the most distinct texts and queries of `sample`."""
     counts: Counter[str] = Counter()
     for text in dict.fromkeys(chain(sample.texts, *sample.pairs, *sample.negative_pairs)):
         words = dict.fromkeys(text[start:stop] for start, stop in _locate_words(text))
         counts.update(dict.fromkeys(map(normalize_text, words), 1))
-    return [word for word, _ in counts.most_common(MAX_SITE_WORDS)]
+    return [word for word, _ in counts.most_common(max_word_count)]
 
 
 class Vocabulary:

@@ -220,7 +220,7 @@ class TrainingService:
         try:
             match step:
                 case TrainStep() if kind is SumKind.VOCABULARY:
-                    reason = await self._join_word_selection(active)
+                    reason = await self._join_word_selection(active, step)
                     return state.advertise_keys() if reason is None else state.sign_abstention(reason)
                 case TrainStep():
                     reason = (await self._join_training(active, step)).get(kind)
@@ -262,17 +262,17 @@ class TrainingService:
         await asyncio.to_thread(jobs.write_sample, active.directory, sample)
         return settings.excluded_terms
 
-    async def _join_word_selection(self, active: _ActiveRound) -> AbstentionReason | None:
+    async def _join_word_selection(self, active: _ActiveRound, step: TrainStep) -> AbstentionReason | None:
         if active.word_task is None:
-            active.word_task = asyncio.create_task(self._select_words(active))
+            active.word_task = asyncio.create_task(self._select_words(active, step.max_word_count))
         return await active.word_task
 
-    async def _select_words(self, active: _ActiveRound) -> AbstentionReason | None:
+    async def _select_words(self, active: _ActiveRound, max_word_count: int) -> AbstentionReason | None:
         """Take the round's sample. Return the reason if the site has no contribution to the vocabulary."""
         try:
             if (excluded_terms := await self._write_sample(active)) is None:
                 return _OPTED_OUT
-            job = jobs.SelectWordsJob(str(active.directory), excluded_terms)
+            job = jobs.SelectWordsJob(str(active.directory), excluded_terms, max_word_count)
             return (await self._worker.run(job, jobs.TrainResult)).abstention_reasons.get(SumKind.VOCABULARY)
         except Exception:
             active.word_task = None
@@ -291,7 +291,7 @@ class TrainingService:
             excluded_terms: tuple[str, ...] | None
             if step.has_vocabulary:
                 # A node that only evaluates has neither cells nor key. It then trains on no word.
-                excluded_terms = None if await self._join_word_selection(active) == _OPTED_OUT else ()
+                excluded_terms = None if await self._join_word_selection(active, step) == _OPTED_OUT else ()
                 await asyncio.to_thread(jobs.write_shared_cells, active.directory, active.shared_cells)
                 vocabulary_state = active.states.get(SumKind.VOCABULARY)
                 vocabulary_key = vocabulary_state.group_key if vocabulary_state else b""
