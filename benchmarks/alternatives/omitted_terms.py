@@ -105,7 +105,7 @@ def measure_quality(directory: Path, query_suffix: str) -> None:
 def compute_labelled_ndcg(site: OpenSite, description: SiteDescription, query_count: int) -> float:
     corpus, ndcgs = open_corpus(description), []
     for query in QueryGenerator(corpus, [description.row_count], 3).generate_queries(query_count):
-        block = run_scan(site.get_scan(1.0, False), site.create_batch([Search("", query.text)]))
+        block = run_scan(site.get_scan(Search("", ""), False), site.create_batch([Search("", query.text)]))
         hits = [
             SimpleNamespace(site="", id=format_document_id(parse_vector_index(hit[1])))
             for hit in select_hits([block], [10])[0]

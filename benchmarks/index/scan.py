@@ -165,7 +165,7 @@ def main() -> None:
         command.add_argument("directory", type=Path)
         command.add_argument("--processes", type=int, default=count_cores())
     create.add_argument("--corpus", choices=CORPUS_NAMES, required=True)
-    create.add_argument("--passages", type=Path, help="of the corpus 'text': a file with one on each line")
+    create.add_argument("--passages", type=Path, help="of 'text' and 'letters': a file with one on each line")
     create.add_argument("--documents", type=int, required=True)
     create.add_argument("--rounds", type=int, default=8)
     create.add_argument("--model", type=Path, help="use this model file instead of training one")
@@ -185,8 +185,8 @@ def main() -> None:
     if options.command == "measure":
         measure_builds(options)
         return
-    if (options.corpus == "text") != (options.passages is not None):
-        parser.error("--passages is required for --corpus text, and only for that")
+    if (options.corpus in ("text", "letters")) != (options.passages is not None):
+        parser.error("--passages is required for --corpus text and letters, and only for those")
     passages = str(options.passages.resolve()) if options.passages else ""
     description = SiteDescription(options.corpus, options.documents, options.seed, passages)
     create_site(options.directory, description, options.rounds, options.model, options.processes)

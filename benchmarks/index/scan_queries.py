@@ -16,13 +16,14 @@ _FREQUENT_WORD_COUNT = 30
 
 
 class Search(NamedTuple):
-    """A filter passes `live_share` of the rows, whatever their texts."""
+    """A filter passes `live_share` of the rows, whatever their texts, or else of the topics."""
 
     kind: str
     text: str
     k: int = 10
     live_share: float = 1.0
     is_hybrid: bool = True
+    filters_by_topic: bool = False
 
 
 def generate_mix(description: SiteDescription, count: int, seed: int) -> list[Search]:
@@ -74,9 +75,28 @@ def generate_other_searches(description: SiteDescription, count: int, seed: int)
         each._replace(kind=f"dense,k={k}", k=k, is_hybrid=False) for k in (1, 1_000) for each in short
     ]
     searches += [each._replace(kind="dense,filter=0.1", live_share=0.1, is_hybrid=False) for each in short]
+    searches += _generate_pasted_searches(texts[:count], random)
+    if not isinstance(corpus, Passages):
+        searches += [
+            Search(f"{prefix}{each.kind},topics", each.text, 10, 1 / 3, not prefix, filters_by_topic=True)
+            for prefix in ("", "dense,")
+            for each in short + long
+        ]
     if isinstance(corpus, CaseNotes):
         for style in ShortQueryStyle:
             indices = random.integers(description.row_count, size=count)
             queries = corpus.generate_short_queries(0, indices, np.full(count, style), random)
             searches += [Search(style.name.lower(), text) for text in queries]
+            searches += [Search(f"dense,{style.name.lower()}", text, is_hybrid=False) for text in queries]
     return searches
+
+
+def _generate_pasted_searches(documents: list[str], random: np.random.Generator) -> list[Search]:
+    """Return searches for whole documents, and for a paragraph of each, which lacks its first three words."""
+    paragraphs = []
+    for words in map(str.split, documents):
+        paragraphs.append(" ".join(words[3:][: random.integers(20, 101)]))
+    searches = [Search(f"paragraph,k={k}", text, k) for k in (1, 10, 30, 300) for text in paragraphs]
+    searches += [Search("paragraph,filter=0.5", text, live_share=0.5) for text in paragraphs]
+    searches += [Search(f"document,k={k}", text, k) for k in (1, 10) for text in documents]
+    return searches + [each._replace(kind=f"dense,{each.kind}", is_hybrid=False) for each in searches]

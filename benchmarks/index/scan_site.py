@@ -15,6 +15,7 @@ import tempfile
 import time
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
+from random import Random
 from types import SimpleNamespace
 
 import msgspec
@@ -22,9 +23,11 @@ import numpy as np
 
 from benchmarks.case_notes import CaseNotes
 from benchmarks.corpus import BaseCorpus, Corpus
+from benchmarks.form_letters import LAYOUTS, FormLetters
 from benchmarks.index.sites import SHARD_COUNT, Site, create_snapshot
 from benchmarks.passages import Passages, select_excerpt
 from tenbridge.config import Settings
+from tenbridge.encoder.base import Encoder
 from tenbridge.encoder.lexical import LexicalModel, count_terms
 from tenbridge.encoder.loading import create_initial_model, load_encoder
 from tenbridge.index.column import VectorColumn
@@ -33,7 +36,7 @@ from tenbridge.protocol.documents import Document
 from tenbridge.storage.rows import RowSnapshot
 from tenbridge.terms.shard_terms import ShardTerms
 
-CORPUS_NAMES = ("synthetic", "text", "notes")
+CORPUS_NAMES = ("synthetic", "text", "notes", "letters")
 # The training of the `consortium` profile.
 TRAINING_SITE_COUNT, TRAINING_PAIR_COUNT = 40, 5_000
 STATISTICS_DOCUMENTS_PER_SITE = 4_000
@@ -44,7 +47,7 @@ CALIBRATION_QUERY_COUNT = 512
 
 
 class SiteDescription(msgspec.Struct, frozen=True):
-    """`passages` is the file of the corpus "text"."""
+    """`passages` is the file of "text" and "letters". The seed also selects the letters' layout."""
 
     corpus: str
     row_count: int
@@ -60,6 +63,9 @@ def read_description(directory: Path) -> SiteDescription:
 def open_corpus(description: SiteDescription) -> BaseCorpus:
     if description.corpus == "text":
         return Passages(description.seed, Path(description.passages))
+    if description.corpus == "letters":
+        passages = Path(description.passages).read_text().split("\n")
+        return FormLetters(description.seed, passages, LAYOUTS[description.seed % len(LAYOUTS)])
     return {"synthetic": Corpus, "notes": CaseNotes}[description.corpus](description.seed)
 
 
@@ -161,12 +167,25 @@ def build_terms(directory: Path, output_directory: Path, process_count: int) -> 
         )
 
 
-def generate_calibration_queries(description: SiteDescription) -> list[str]:
-    """Half training queries and half excerpts of documents, as a node collects them."""
-    corpus, random, count = open_corpus(description), np.random.default_rng(0), CALIBRATION_QUERY_COUNT // 2
+def generate_calibration_queries(description: SiteDescription, build_name: str) -> list[str]:
+    """Half training queries and half excerpts, as a node collects them, random in each build."""
+    corpus, count = open_corpus(description), CALIBRATION_QUERY_COUNT // 2
+    random = np.random.default_rng(list(build_name.encode()))
     texts = corpus.generate_texts(0, random.integers(description.row_count, size=count))
     pairs = corpus.generate_training_pairs(0, description.row_count, count)
     return [query for query, _ in pairs] + [select_excerpt(text, random, min_length=4) for text in texts]
+
+
+def _encode_query_groups(encoder: Encoder, description: SiteDescription, build_name: str) -> dict[str, list]:
+    """Return the further arguments of `run_index_job`. An older build has none."""
+    if "query_groups" not in inspect.signature(run_index_job).parameters:
+        return {}
+    from tenbridge.index.excerpts import create_query_groups
+
+    generator = Random(build_name)
+    indices = generator.choices(range(description.row_count), k=CALIBRATION_QUERY_COUNT // 2)
+    groups = create_query_groups(open_corpus(description).generate_texts(0, indices), generator)
+    return {"query_groups": list(map(encoder.encode_queries, groups))}
 
 
 def open_vector_index(directory: Path, index_directory: Path) -> Site:
@@ -181,11 +200,14 @@ def open_vector_index(directory: Path, index_directory: Path) -> Site:
 def build_segments(directory: Path, output_directory: Path) -> float:
     """Return the CPU seconds."""
     encoder = load_encoder(directory / "model.safetensors")
-    queries = encoder.encode_queries(generate_calibration_queries(read_description(directory)))
+    queries = encoder.encode_queries(
+        generate_calibration_queries(read_description(directory), output_directory.name)
+    )
+    options = _encode_query_groups(encoder, read_description(directory), output_directory.name)
     with tempfile.TemporaryDirectory(dir=directory) as index_directory:
         site, start_time = open_vector_index(directory, Path(index_directory)), time.process_time()
         while job := site.index.plan_job(site.snapshots):
-            run_index_job(job, queries)
+            run_index_job(job, queries, **options)
             site.index.install_job(job)
         seconds = time.process_time() - start_time
         link_files(Path(index_directory), output_directory, "*.segment")

@@ -16,7 +16,14 @@ from types import SimpleNamespace
 import numpy as np
 
 from benchmarks.index.scan_queries import Search
-from benchmarks.index.scan_site import build_segments, build_terms, link_files, open_vector_index
+from benchmarks.index.scan_site import (
+    build_segments,
+    build_terms,
+    link_files,
+    open_corpus,
+    open_vector_index,
+    read_description,
+)
 from benchmarks.index.sites import SHARD_COUNT, create_snapshot, parse_vector_index, select_scores
 from tenbridge._native.scan import select_instruction_set
 from tenbridge.encoder.lexical import LexicalModel
@@ -50,7 +57,8 @@ class OpenSite:
             shard: ShardTerms(links / "terms" / str(shard), SimpleNamespace(rows=rows)).get_view()
             for shard, rows in self.site.snapshots.items()
         }
-        self._scans: dict[tuple[float, bool], ShardScan] = {}
+        self._scans: dict[tuple[float, bool, bool], ShardScan] = {}
+        self._description = read_description(directory)
         self._links, self._start_bytes = links, start_bytes
 
     def set_omission(self, omits_frequent_terms: bool) -> None:
@@ -71,11 +79,15 @@ class OpenSite:
         } | {"private": read_anonymous_bytes() - self._start_bytes}
         return {name: size / self.site.row_count for name, size in sizes.items()}
 
-    def get_scan(self, live_share: float, is_exact: bool) -> ShardScan:
-        if (key := (live_share, is_exact)) not in self._scans:
+    def get_scan(self, search: Search, is_exact: bool) -> ShardScan:
+        live_share = search.live_share
+        if (key := (live_share, search.filters_by_topic, is_exact)) not in self._scans:
             index, snapshots = self.site.index, self.site.snapshots
             if live_share < 1:
                 is_live = np.random.default_rng(0).random(self.site.row_count) < live_share
+                if search.filters_by_topic:
+                    topics = open_corpus(self._description).compute_topics(0, np.arange(len(is_live)))
+                    is_live = topics % round(1 / live_share) == 0
                 snapshots = {
                     shard: create_snapshot(shard, is_live[shard::SHARD_COUNT]) for shard in snapshots
                 }
@@ -109,7 +121,9 @@ class OpenSite:
         """Return, for each search, everything that determines its exact scores at this site."""
         batches = [self.create_batch([each]) for each in searches]
         return [
-            repr((batch.vectors, batch.scored_terms, search.k, search.live_share)).encode()
+            repr(
+                (batch.vectors, batch.scored_terms, search.k, search.live_share, search.filters_by_topic)
+            ).encode()
             for batch, search in zip(batches, searches, strict=True)
         ]
 
@@ -117,7 +131,7 @@ class OpenSite:
         """Return each search's CPU seconds, over all threads, and its scores."""
         results = []
         for search in searches:
-            scan, batch = self.get_scan(search.live_share, False), self.create_batch([search])
+            scan, batch = self.get_scan(search, False), self.create_batch([search])
             start_time = time.process_time()
             block = run_scan(scan, batch)
             results.append((time.process_time() - start_time, *select_scores([block], batch.limits)))
@@ -132,12 +146,14 @@ class OpenSite:
         return [[parse_vector_index(hit[1]) for hit in hits] for hits in results]
 
     def _find_hits(self, searches: Sequence[Search], is_exact: bool, thread_count: int) -> list[list[tuple]]:
-        groups: dict[tuple[float, bool], list[int]] = {}
+        groups: dict[tuple[float, bool, bool], list[int]] = {}
         for index, search in enumerate(searches):
-            groups.setdefault((search.live_share, search.is_hybrid), []).append(index)
+            groups.setdefault((search.live_share, search.is_hybrid, search.filters_by_topic), []).append(
+                index
+            )
         tasks = [
-            (self.get_scan(live_share, is_exact), indexes[start : start + _EXACT_BATCH_SIZE])
-            for (live_share, _), indexes in groups.items()
+            (self.get_scan(searches[indexes[0]], is_exact), indexes[start : start + _EXACT_BATCH_SIZE])
+            for indexes in groups.values()
             for start in range(0, len(indexes), _EXACT_BATCH_SIZE)
         ]
 

@@ -260,6 +260,7 @@ One file per bug, with its cause, fix and test.
 - [One read returned chunks of two versions of a record](read-mixes-record-versions.md)
 - [At a rebuilt site, writes between two restores share a private document and lose a moved one](rebuilt-site-ignores-second-backup.md)
 - [A restore into a rebuilt site ignored the writes before it](rebuilt-site-ignores-writes-before-restore.md)
+- [Searches missed their best hits on templated text](recall-on-templated-text.md)
 - [A receipt was issued while a removed node's disk held the text](receipt-ignores-removed-node.md)
 - [A change of members or coverage after a lost registry let a version go backward](reconfiguration-after-registry-loss.md)
 - [A refusal stopped useful retries, and did not stop useless ones](refusal-misdirects-retries.md)
@@ -404,6 +405,7 @@ One file per bug, with its cause, fix and test.
 - [An upload with more than 1,024 dimensions stopped all search](upload-dimension.md)
 - [Valid rows no longer loaded](valid-rows-no-longer-load.md)
 - [Two invalid bodies got 500](validation-error-gives-500.md)
+- [The vocabulary dropped words that every bank holds](vocabulary-drops-shared-words.md)
 - [A withdrawn approval read as declined](withdrawn-approval-reads-declined.md)
 - [A workbook's flag or id was misread, so a row was shared or lost](workbook-flags-and-ids-are-misread.md)
 - [A write succeeded after its own audit record had failed](write-follows-failed-audit-record.md)

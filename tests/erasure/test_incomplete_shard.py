@@ -28,7 +28,7 @@ def test_purge_keeps_a_segment_for_the_complete_shards(tmp_path, shard_with_dele
     node.index.erase_vectors(3, np.array([7]))
     replicas = {shard: Mock(rows=rows) for shard, rows in node.get_snapshots().items()}
     shards = Mock(replicas=replicas, get_index=lambda _: node.index)
-    sampler = Mock(collect_calibration_queries=AsyncMock(return_value=[]))
+    sampler = Mock(collect_calibration_samples=AsyncMock(return_value=([], [])))
     sharing = Mock(announce_build=nullcontext)
     maintenance = IndexMaintenance(
         shards, AsyncMock(), sampler, Mock(run_promotable=run_job), sharing, NO_ASSIGNMENTS, Mock()

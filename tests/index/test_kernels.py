@@ -117,6 +117,8 @@ def test_scan_reads_the_required_number_of_best_lists(dimension, query_count, re
     high, low = (
         ordered[np.arange(query_count), (share * list_counts).astype(int), None] for share in (0.95, 1.1)
     )
+    tie_scores = np.cos(np.arccos(ordered[:, 2:3]) + 0.1)
+    high, low = np.minimum(high, tie_scores + tolerance), np.minimum(low, tie_scores)
     assert np.sum((scores >= high + tolerance) * sizes) <= scanned_count
     assert scanned_count <= np.sum((scores >= np.minimum(low, ordered[:, :1] - 0.06) - tolerance) * sizes)
 

@@ -2,11 +2,12 @@
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
+from benchmarks.index.sites import compute_recalls, select_scores
 from tenbridge._native import scan
 from tenbridge.index.codebook import choose_list_count, train_codebook
-from tenbridge.index.segment import get_segment_path, open_segment, write_segment
+from tenbridge.index.segment import Effort, create_segment, get_segment_path, open_segment, write_segment
 from tests.index.support import IndexedShards, create_vectors, normalize_rows
 
 DIMENSION = 128
@@ -95,7 +96,9 @@ def test_segment_of_the_first_format_is_searched_until_it_is_built_again(tmp_pat
     path.unlink()
     with path.open("wb") as file, monkeypatch.context() as patch:
         patch.setattr("tenbridge.index.segment._FORMAT_VERSION", 1)
-        header = replace(segment.header, effort=(0.06, 0.7, 1, 1, *group_limits), sketch_counts={})
+        header = replace(
+            segment.header, effort=(0.06, 0.7, 1, 1, *group_limits), search_seconds=3.5e-5, sketch_counts={}
+        )
         write_segment(file, header, segment.arrays[:5])
     node.reopen_index()
     assert node.uses_segments()
@@ -103,3 +106,37 @@ def test_segment_of_the_first_format_is_searched_until_it_is_built_again(tmp_pat
         assert node.measure_recall(create_queries(200, 4)) >= 0.95
     assert [job.level for job in node.run_jobs(SAMPLE_QUERIES)] == [0]
     assert not open_segment(path).header.is_outdated
+
+
+def test_segment_of_the_first_calibration_gets_a_reserve_until_it_is_built_again(tmp_path):
+    node = IndexedShards(tmp_path, DIMENSION)
+    node.add_vectors(create_common_vectors(10_000, 2))
+    node.run_jobs(SAMPLE_QUERIES)
+    path = get_segment_path(tmp_path, 0)
+    segment = open_segment(path)
+    fields = asdict(segment.header)
+    del fields["calibration_version"]
+    for header in (fields, None):
+        # The second pass stores the converted header, as a change of the node's shards does.
+        header = header or open_segment(path).header
+        path.unlink()
+        with path.open("wb") as file:
+            write_segment(file, header, segment.arrays)
+        converted = open_segment(path).header
+        assert converted.is_outdated
+        assert np.exp(
+            converted.effort.log_list_count - segment.header.effort.log_list_count
+        ) == pytest.approx(8)
+    node.reopen_index()
+    assert [job.level for job in node.run_jobs(SAMPLE_QUERIES)] == [0]
+    assert not open_segment(path).header.is_outdated
+
+
+def test_lists_are_added_while_they_give_hits(node):
+    """The effort is far too low for queries on no topic, whose centroid scores do not tie."""
+    segment = open_segment(get_segment_path(node.directory, 0))
+    view = create_segment(replace(segment.header, effort=Effort(0, error_margin=2)), segment.arrays).view
+    prepared = node.index.prepare_scan(node.get_snapshots(), exact=False)._replace(segments=(view,))
+    queries, limits = create_absent_topic_vectors(100, 4), (100,) * 100
+    scores = select_scores([prepared.search(queries.data, limits)], limits)
+    assert compute_recalls(scores, -np.sort(-node.compute_scores(queries)[1]), 100).mean() >= 0.9

@@ -40,7 +40,7 @@ def test_build_without_its_files_fails_only_if_its_index_is_still_open(tmp_path,
     indexes = {"sha256": index}
     shards = Mock(replicas={}, get_index=indexes.get)
     sharing = Mock(announce_build=lambda sha256: contextlib.nullcontext())
-    sampler = Mock(collect_calibration_queries=AsyncMock(return_value=[]))
+    sampler = Mock(collect_calibration_samples=AsyncMock(return_value=([], [])))
 
     async def fetch_model(sha256):
         if is_retired:
@@ -78,7 +78,7 @@ def test_waiting_build_neither_keeps_its_retired_index_nor_reaches_its_successor
     shards, tasks = Mock(replicas=replicas, indexes=indexes, get_index=indexes.get), Mock()
     sharing = Mock(announce_build=contextlib.nullcontext, copy_segment=AsyncMock(return_value=False))
     sharing.list_new_shards = lambda index: []
-    sampler = Mock(collect_calibration_queries=AsyncMock(return_value=[]))
+    sampler = Mock(collect_calibration_samples=AsyncMock(return_value=([], [])))
     IndexMaintenance(
         shards, AsyncMock(), sampler, Mock(run_promotable=run_job), sharing, NO_ASSIGNMENTS, tasks
     )

@@ -3,13 +3,14 @@
 The number of lists to probe is a product of powers of a query's k-th score and of one of its best centroid
 scores. The exponents are fitted to the positions of the exact hits' lists; real searches then set the factor.
 A mean over all queries would let those on common topics compensate for those on rare ones, so each group of
-queries must reach the target by itself.
+queries must reach the target by itself. Documents and excerpts (`excerpts.py`) have their own groups, because
+a hit that shares only one passage with the query can be in a distant list.
 """
 
 import math
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from itertools import product
+from itertools import pairwise, product
 from typing import NamedTuple
 
 import numpy as np
@@ -37,6 +38,8 @@ _SAMPLE_GROUP_COUNT = 4
 # The samples hold few or no queries on rare and absent topics, so each of the two gets a synthetic group.
 _SYNTHETIC_GROUP_SIZE = 128
 _SYNTHETIC_GROUP_MISS_SHARE = 0.8
+# Excerpts and documents only resemble what users paste.
+_TEXT_GROUP_MISS_SHARE = 0.6
 # A query on a rare topic is one of the documents that fit the codebook worst, plus noise.
 _DOCUMENTS_PER_OUTLIER, _MIN_OUTLIER_COUNT = 100, 32
 _OUTLIER_NOISE_NORM = 0.5
@@ -81,7 +84,7 @@ class _QueryGroup(NamedTuple):
 class Calibrator:
     """`shards` must expose exactly the segment's rows; `documents` is a sample of their vectors.
 
-    `get_lists` returns the two lists of each (shard, row).
+    `get_lists` returns the two lists of each (shard, row). Each of `query_groups` has one kind of query.
     """
 
     def __init__(
@@ -92,6 +95,7 @@ class Calibrator:
         codebook: Codebook,
         documents: NDArray[np.float16],
         sample_queries: NDArray[np.float32],
+        query_groups: Sequence[NDArray[np.float32]],
         random: np.random.Generator,
     ) -> None:
         self._shards = shards
@@ -107,9 +111,14 @@ class Calibrator:
         spread = max(float(np.sqrt(np.sum((documents[:1024] - codebook.mean) ** 2, axis=1).mean())), 1e-3)
         noise = _normalize_rows(random.standard_normal((_SYNTHETIC_GROUP_SIZE, codebook.dimension)))
         outliers = np.resize(_find_outliers(codebook, documents), noise.shape)
-        queries = np.concatenate([samples, synthetic, noise, outliers + _OUTLIER_NOISE_NORM * spread * noise])
+        rare_queries = outliers + _OUTLIER_NOISE_NORM * spread * noise
+        text_groups = [*query_groups, documents[:_SYNTHETIC_GROUP_SIZE].astype(np.float32)]
+        text_groups = [each[each.any(axis=1)] for each in text_groups if each.any()]
+        queries = np.concatenate([samples, synthetic, *text_groups, noise, rare_queries])
         self._queries = _normalize_rows(queries).astype(np.float32)
         self._sample_count = len(samples) + len(synthetic)
+        group_bounds = np.cumsum([self._sample_count, *map(len, text_groups)])
+        self._text_count = int(group_bounds[-1])
 
         limits = (_DEEP_RANK,) * len(queries)
         block = self._search_segments(self._queries, limits, ())[0]
@@ -131,7 +140,11 @@ class Calibrator:
             ),
             *(
                 _QueryGroup(each, CALIBRATED_RANK, _SYNTHETIC_GROUP_MISS_SHARE)
-                for each in np.split(indexes[self._sample_count :], 2)
+                for each in np.split(indexes[self._text_count :], 2)
+            ),
+            *(
+                _QueryGroup(indexes[start:stop], CALIBRATED_RANK, _TEXT_GROUP_MISS_SHARE)
+                for start, stop in pairwise(group_bounds)
             ),
             _QueryGroup(indexes[:: len(indexes) // _SYNTHETIC_GROUP_SIZE], _DEEP_RANK, miss_share),
         ]
@@ -184,7 +197,7 @@ class Calibrator:
                 )
                 for group in self._groups
             )
-            sample_counts = log_factor + log_counts[CALIBRATED_RANK][: self._sample_count]
+            sample_counts = log_factor + log_counts[CALIBRATED_RANK][: self._text_count]
             mean_count = np.exp(np.minimum(sample_counts, math.log(self._codebook.list_count))).mean()
             options.append((mean_count, log_factor, exponent, exponent_sum - exponent))
         return Effort(*min(options)[1:], self._max_score_ratio, self._reference_rank)

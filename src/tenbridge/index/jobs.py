@@ -114,15 +114,18 @@ def run_index_job(
     sample_queries: NDArray[np.float32],
     helpers: Sequence[Helper] = (),
     report_progress: Callable[[float], None] = lambda share: None,
+    query_groups: Sequence[NDArray[np.float32]] = (),
 ) -> dict[int, list[int]]:
-    """Write the job's segment file. `sample_queries`, which may be empty, calibrate its search effort.
+    """Write the job's segment file. The queries, which may be empty, calibrate its search effort.
 
     Return each shard's rows that failed their checksums. The segment is valid only if all of them are dead.
     """
     with job.output_path.open("r+b") as file:
         file.truncate()  # An interrupted attempt of this job may have written rows that have died since.
         shards = [_open_rows(job, shard_range) for shard_range in job.ranges]
-        write_segment(file, *_build_segment(job, shards, sample_queries, helpers, report_progress))
+        write_segment(
+            file, *_build_segment(job, shards, sample_queries, query_groups, helpers, report_progress)
+        )
     return {shard.shard: list(shard.reader.invalid_rows) for shard in shards}
 
 
@@ -130,6 +133,7 @@ def _build_segment(
     job: IndexJob,
     shards: Sequence[ShardRows],
     sample_queries: NDArray[np.float32],
+    query_groups: Sequence[NDArray[np.float32]],
     helpers: Sequence[Helper],
     report_progress: Callable[[float], None],
 ) -> tuple[SegmentHeader, SegmentArrays]:
@@ -178,7 +182,9 @@ def _build_segment(
     calibration = _UNCALIBRATED
     if row_count:
         views = tuple(map(_create_shard_view, shards))
-        calibrator = Calibrator(views, create_view, get_lists, codebook, documents, sample_queries, random)
+        calibrator = Calibrator(
+            views, create_view, get_lists, codebook, documents, sample_queries, query_groups, random
+        )
         calibration = calibrator.choose_effort(job.recall_target)
     return create_header(calibration), arrays
 

@@ -26,6 +26,8 @@ _CHECKSUM_BYTES = 4
 _ALIGNMENT = 64
 # The cost model of format 1, and the multiple of its mean cost that its hardest queries needed.
 _FORMAT_1_SECONDS_PER_COMPONENT, _FORMAT_1_COST_FACTOR = 1.2e-11, 10
+# Calibration 1 had only short excerpts. Other queries needed up to about this multiple of its lists.
+_CALIBRATION_VERSION, _CALIBRATION_1_LIST_FACTOR = 2, 8
 
 
 class Effort(NamedTuple):
@@ -48,12 +50,14 @@ class SegmentHeader(msgspec.Struct, frozen=True):
     stored_counts: dict[int, int]
     effort: Effort
     search_seconds: float
-    # The effort was converted from format 1, with a wide reserve. A new build is cheaper to search.
+    # The effort was converted from an earlier format or calibration, with a wide reserve, and needs a build.
     is_outdated: bool = False
     # Each whole shard's dead rows when the build was planned.
     dead_counts: dict[int, int] = {}
     # Each shard's rows before its stop that have a sketch. Format 1 has none.
     sketch_counts: dict[int, int] = {}
+    # Release 0.2.0 neither reads nor writes this field, so its nodes can use the segment.
+    calibration_version: int = _CALIBRATION_VERSION
 
 
 class SegmentArrays(NamedTuple):
@@ -120,6 +124,8 @@ def open_segment(path: Path) -> Segment:
         )
         if version == 1:
             fields |= _convert_first_format(fields, arrays)
+        elif "calibration_version" not in fields:
+            fields |= _convert_first_calibration(fields)
         return create_segment(msgspec.convert(fields, SegmentHeader), arrays)
     except (ValueError, ArithmeticError, LookupError, TypeError, struct.error, msgspec.DecodeError) as error:
         raise CorruptionError(f"segment path={path} is invalid: {error}") from error
@@ -135,3 +141,13 @@ def _convert_first_format(fields: dict[str, Any], arrays: SegmentArrays) -> dict
     list_count = max(posting_share * len(arrays.offsets) / len(fields["stops"]), 1)
     effort = Effort(math.log(list_count * typical_ratio**4), -4, 4, typical_ratio, 1, error_margin)
     return {"effort": effort, "search_seconds": seconds, "is_outdated": True}
+
+
+def _convert_first_calibration(fields: dict[str, Any]) -> dict[str, Any]:
+    """Return the changed header fields."""
+    log_list_count, *other_values = fields["effort"]
+    return {
+        "effort": (log_list_count + math.log(_CALIBRATION_1_LIST_FACTOR), *other_values),
+        "search_seconds": _CALIBRATION_1_LIST_FACTOR * fields["search_seconds"],
+        "is_outdated": True,
+    }

@@ -55,18 +55,20 @@ static bool parse_segments(PyObject *views, VectorSearch *search) {
     return true;
 }
 
-/* Returns the rankings, their heaps and their filters in one allocation. */
-static Ranking *create_rankings(const float *queries, size_t dimension, PyObject *limits) {
+/* Returns the rankings, their heaps and their filters in one allocation. Each keeps at least `min_limit` hits. */
+static Ranking *create_rankings(const float *queries, size_t dimension, PyObject *limits, size_t min_limit) {
     size_t query_count = PyTuple_GET_SIZE(limits), hit_count = 0, limit;
-    for (size_t i = 0; i < query_count; i++, hit_count += limit)
+    for (size_t i = 0; i < query_count; i++, hit_count += limit > min_limit ? limit : min_limit)
         if (!parse_limit(PyTuple_GET_ITEM(limits, i), &limit)) return NULL;
     Ranking *rankings = PyMem_Malloc(query_count * sizeof(Ranking) + hit_count * (sizeof(Hit) + sizeof(uint64_t)));
     if (!rankings) return (Ranking *)PyErr_NoMemory();
     Hit *hits = (Hit *)(rankings + query_count);
     uint64_t *filters = memset(hits + hit_count, 0, hit_count * sizeof(uint64_t));
-    for (size_t i = 0, offset = 0; i < query_count; offset += rankings[i++].limit)
-        rankings[i] = create_ranking(queries + i * dimension, hits + offset, filters + offset,
-                                     PyLong_AsSize_t(PyTuple_GET_ITEM(limits, i)));
+    for (size_t i = 0, offset = 0; i < query_count; offset += rankings[i++].limit) {
+        limit = PyLong_AsSize_t(PyTuple_GET_ITEM(limits, i));
+        rankings[i] = create_ranking(queries + i * dimension, hits + offset, filters + offset, limit > min_limit ? limit : min_limit);
+        rankings[i].result_limit = limit;
+    }
     return rankings;
 }
 
@@ -97,11 +99,13 @@ bool parse_search_call(PyObject *arguments, SearchCall *call) {
                           &index->segment_seconds, &index->exact_seconds, &index->miss_share, &call->time_limit))
         return false;
     size_t count = call->query_count = PyTuple_GET_SIZE(limits);
+    /* A segment's effort falls with the k-th score, and is calibrated for no lower k. */
+    size_t min_limit = lexical == Py_None && PyTuple_GET_SIZE(segments) ? CALIBRATED_LIMIT : 0;
     return check_dimension(vectors->dimension) && parse_shards(shards, vectors) && parse_segments(segments, vectors) &&
            check_components("queries", &call->queries, count * vectors->dimension) &&
            (lexical == Py_None ||
             parse_lexical_batch(lexical, vectors->shards, vectors->shard_count, count, &call->batch)) &&
-           (call->rankings = create_rankings(call->queries.buf, vectors->dimension, limits));
+           (call->rankings = create_rankings(call->queries.buf, vectors->dimension, limits, min_limit));
 }
 
 SearchResult run_queries(const SearchCall *call, size_t start, size_t stop, TermPart *parts, Workspaces workspaces,

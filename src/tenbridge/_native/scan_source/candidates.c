@@ -159,7 +159,7 @@ static void complete_group(const QueryTerms *terms, Ranking *ranking, Group *gro
         const TermPart *part = &terms->parts[candidate->part];
         float score = group->dense_scores[i] + (candidate->value >> SCORE_SHIFT) * terms->score_step;
         offer_hit(ranking, (Hit){score, part->scored.footer.start + candidate->row, part->shard,
-                                 group->dense_scores[i], candidate->value});
+                                 group->dense_scores[i], candidate->value, 0});
     }
     group->count = 0;
 }

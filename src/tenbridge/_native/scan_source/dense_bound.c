@@ -1,30 +1,21 @@
 /* The vector searches of a hybrid search. Their hits are scored, and the last one is the new `dense_bound`.
  *
- * With a `miss_share`, the first search is partial, and so are deeper ones if terms dominate the k-th score. That trades
- * recall for time, and a search is completed if the hits may depend on it (journal/lexical-first-scan.md).
+ * With a `miss_share`, the first search is partial, so its bound is only an estimate. If a hit may depend on that
+ * estimate, a complete search follows (journal/bugs/recall-on-templated-text.md).
  */
 #include "hybrid_search.h"
 
 enum {
     DENSE_LIMIT_GROWTH = 4,
-    CALIBRATED_LIMIT = 10,
-    /* A partial vector search finds about half of the best rows, and its hit at ESTIMATE_RANK is the bound. */
-    ESTIMATE_LIMIT = 12,
+    /* The hit at this rank of the partial search is the bound. */
     ESTIMATE_RANK = 5,
 };
 
 static const float ESTIMATE_EFFORT = 1.0f / 32;
 /* The rows that it misses include outliers, so their tail is this many times wider than that of its hits. */
 static const float TAIL_SPREADS = 3;
-/* It misses few of the rows that have terms too. So it is completed only if the share of the hits that depend on it
- * exceeds this multiple of `miss_share`, and with this effort for each `miss_share` in that share. */
-static const float MAX_DEPENDENT_MISS_SHARES = 2, EFFORT_PER_MISS_SHARE = 0.05f;
-/* Few hits come from far beyond the k-th inner product, so the effort falls with a power of the limit. */
-static const float MAX_EFFORT_EXPONENT = 0.2f, EFFORT_EXPONENT_PER_MISS_SHARE = 8;
-/* Once the k-th score is this many spreads above the bound, a deeper search mainly serves to lower the bound. It gets
- * this share of this power of its effort, unless over this share of the hits then has or nearly has an inner product
- * above the bound. It is then repeated with at least twice the effort, which grows with the square of that share. */
-static const float MIN_PARTIAL_SPREADS = 20, PARTIAL_EFFORT = 0.1f, PARTIAL_EFFORT_EXPONENT = 1.5f, MAX_DEPENDENT_SHARE = 0.3f;
+/* It is completed if this multiple of `miss_share` of the hits may depend on it, counting at most CALIBRATED_LIMIT hits. */
+static const float MAX_DEPENDENT_MISS_SHARES = 2;
 
 /* The constants below decide where time is spent. */
 static const float LOOKUP_COST = 80e-9f, VECTOR_COMPONENT_COST = 0.75e-9f, SCANNED_COMPONENT_COST = 3e-11f;
@@ -37,8 +28,7 @@ static const float FULL_SAVING_HIT_SHARE = 1.0f / 3, NEAR_SPREADS = 3, MIN_SAVED
 
 typedef struct {
     size_t limit;
-    float effort_share;
-    bool is_estimate, is_partial;
+    bool is_estimate;
 } DensePlan;
 
 /* Costs */
@@ -53,7 +43,7 @@ static inline float estimate_hit_cost(const Search *search) {
 
 /* As a multiple of `segment_seconds`. */
 static inline float estimate_segment_work(DensePlan plan) {
-    return plan.effort_share * powf((float)plan.limit / CALIBRATED_LIMIT, DENSE_LIMIT_EXPONENT);
+    return (plan.is_estimate ? ESTIMATE_EFFORT : 1) * powf((float)plan.limit / CALIBRATED_LIMIT, DENSE_LIMIT_EXPONENT);
 }
 
 static float estimate_search_cost(const Search *search, DensePlan plan) {
@@ -95,26 +85,16 @@ float estimate_next_bound(const Search *search) {
 static DensePlan plan_dense_search(const Search *search, bool is_required) {
     const HybridIndex *index = search->index;
     bool is_optional = !is_required && index->miss_share;
-    if (is_optional && !has_searched_vectors(search)) return (DensePlan){ESTIMATE_LIMIT, ESTIMATE_EFFORT, true, true};
+    if (is_optional && !has_searched_vectors(search)) return (DensePlan){ESTIMATE_LIMIT, true};
     size_t last_limit = search->is_bound_estimate ? CALIBRATED_LIMIT : search->dense_limit;
-    if (is_required && search->partial_count && !search->is_bound_estimate) last_limit /= DENSE_LIMIT_GROWTH;
     /* An exact scan costs the same for any limit, so it returns as many hits as add little to that. */
     float hit_cost = estimate_hit_cost(search);
     float limit = select_maximum(DENSE_LIMIT_GROWTH * last_limit, index->exact_seconds / hit_cost / DENSE_LIMIT_GROWTH);
     limit = select_minimum(select_maximum(limit, select_maximum(search->ranking->limit, search->min_dense_limit)), MAX_LIMIT);
-    bool do_terms_dominate = search->ranking->threshold - search->queue->dense_bound > MIN_PARTIAL_SPREADS * search->dense_spread;
-    /* A complete search for a query on no topic costs about the same for the next limit, so it is not run for both. */
-    float next_hits_cost = DENSE_LIMIT_GROWTH * limit * hit_cost;
-    if (is_optional && !do_terms_dominate && next_hits_cost < MAX_HITS_COST_SHARE * search->segment_seconds)
+    /* A search for a query on no topic costs about the same for the next limit, so it is not run for both. */
+    if (is_optional && DENSE_LIMIT_GROWTH * limit * hit_cost < MAX_HITS_COST_SHARE * search->segment_seconds)
         limit = select_minimum(DENSE_LIMIT_GROWTH * limit, MAX_LIMIT);
-    float exponent = select_minimum(EFFORT_EXPONENT_PER_MISS_SHARE * index->miss_share, MAX_EFFORT_EXPONENT);
-    float full_effort_limit = 2 * select_maximum(search->ranking->limit, CALIBRATED_LIMIT);
-    float effort_share = limit > full_effort_limit ? powf(full_effort_limit / limit, exponent) : 1;
-    bool is_partial = is_optional && do_terms_dominate && effort_share < 1 && limit <= MAX_PARTIAL_LIMIT;
-    DensePlan complete = {limit, effort_share, false, false};
-    DensePlan partial = {limit, PARTIAL_EFFORT * powf(effort_share, PARTIAL_EFFORT_EXPONENT), false, true};
-    /* A query on a topic needs few lists anyway, and fewer would give a bound that is far too low. */
-    return is_partial && 2 * estimate_search_cost(search, partial) < estimate_search_cost(search, complete) ? partial : complete;
+    return (DensePlan){limit, false};
 }
 
 /* Like `score_dense_hits`, but also keeps the hits that do not enter the ranking. */
@@ -137,7 +117,7 @@ static void run_dense_search(Search *search, DensePlan plan) {
     }
     Ranking *ranking = search->ranking;
     Ranking dense = create_ranking(ranking->query, hits, (uint64_t *)(hits + plan.limit), plan.limit);
-    dense.effort_share = plan.effort_share, dense.is_repeated = has_searched_vectors(search);
+    dense.effort_share = plan.is_estimate ? ESTIMATE_EFFORT : 1, dense.is_repeated = has_searched_vectors(search);
     VectorSearch *vectors = search->index->vectors;
     uint64_t earlier_count = vectors->counters.scanned_count;
     search_vectors(vectors, &dense, 1);
@@ -145,7 +125,7 @@ static void run_dense_search(Search *search, DensePlan plan) {
     search->segment_seconds = scan_cost / estimate_segment_work(plan);
     if (dense.invalid_shard) ranking->invalid_shard = dense.invalid_shard, ranking->invalid_row = dense.invalid_row;
     search->partial_count = 0;
-    if (plan.is_partial) score_partial_hits(search, &dense);
+    if (plan.is_estimate) score_partial_hits(search, &dense);
     else score_dense_hits(search->terms, &dense, ranking);
     search->dense_spread = search->avoidable_cost = 0;
     for (size_t i = 0; i < dense.count; i++) search->dense_spread += (hits[i].score - hits[0].score) / dense.count;
@@ -168,36 +148,30 @@ bool lower_costly_bound(Search *search, float future_cost) {
     return true;
 }
 
-/* Returns the share of the hits that only the last, partial vector search has found, or else `tail_share` of those that an
- * exponential tail of inner products, `tail_spreads` wide, predicts for the lexical scores of its hits. */
-static float estimate_dependent_share(const Search *search, float tail_spreads, float tail_share) {
-    const Hit *hits = search->index->workspace->partial_hits;
-    float required_score = search->ranking->threshold - search->queue->dense_bound, found_count = 0, tail_count = 0;
-    for (const Hit *hit = hits; hit < hits + search->partial_count; hit++) {
+/* Returns how many hits have too low a lexical score to pass the estimated bound, or else how many such hits an exponential
+ * tail of inner products predicts for the lexical scores of the partial search's hits. That search misses any share of
+ * the rows above its bound, so each of these hits can stand for many. */
+static float count_dependent_hits(const Search *search) {
+    const Ranking *ranking = search->ranking;
+    float required_score = ranking->threshold - search->queue->dense_bound, found_count = 0, tail_count = 0;
+    for (const Hit *hit = ranking->hits; hit < ranking->hits + ranking->count; hit++)
+        found_count += hit->score - hit->dense_score < required_score;
+    const Hit *partial_hits = search->index->workspace->partial_hits;
+    for (const Hit *hit = partial_hits; hit < partial_hits + search->partial_count; hit++) {
         float shortfall = required_score - (hit->score - hit->dense_score);
-        if (shortfall <= 0) continue;
-        found_count += hit->score >= search->ranking->threshold;
-        tail_count += expf(-shortfall / (tail_spreads * search->dense_spread + 1e-6f));
+        if (shortfall > 0) tail_count += expf(-shortfall / (TAIL_SPREADS * search->dense_spread + 1e-6f));
     }
-    return select_maximum(found_count, tail_share * tail_count) / search->ranking->limit;
+    return select_maximum(found_count, tail_count * ESTIMATE_RANK / ESTIMATE_LIMIT);
 }
 
 bool complete_dense_search(Search *search) {
-    float effort_share = 1;
-    if (!find_required_score(search, search->queue->dense_bound)) {
-        /* A row without terms ranks after all hits of a complete vector search, so k of those exclude it too. */
-        if (search->dense_limit && !search->partial_count) return false;
-    } else if (search->is_bound_estimate) {
-        float share = estimate_dependent_share(search, TAIL_SPREADS, (float)ESTIMATE_RANK / ESTIMATE_LIMIT);
-        if (share <= MAX_DEPENDENT_MISS_SHARES * search->index->miss_share) return false;
-        effort_share = select_minimum(EFFORT_PER_MISS_SHARE * share / search->index->miss_share, 1);
-    } else {
-        float share = estimate_dependent_share(search, 1, 1);
-        if (share <= MAX_DEPENDENT_SHARE) return false;
-        effort_share = select_minimum(2 * PARTIAL_EFFORT * powf(share / MAX_DEPENDENT_SHARE, 2), 1);
+    /* A row without terms ranks after all hits of a complete vector search, so k of those exclude it too. */
+    if (search->dense_limit) return false;
+    if (find_required_score(search, search->queue->dense_bound)) {
+        float hit_count = select_minimum(search->ranking->limit, CALIBRATED_LIMIT);
+        float max_count = MAX_DEPENDENT_MISS_SHARES * search->index->miss_share * hit_count;
+        if (!search->is_bound_estimate || count_dependent_hits(search) <= max_count) return false;
     }
-    DensePlan plan = plan_dense_search(search, true);
-    plan.effort_share *= effort_share;
-    run_dense_search(search, plan);
+    run_dense_search(search, plan_dense_search(search, true));
     return true;
 }

@@ -5,7 +5,7 @@
 #include "clipped_lists.h"
 #include "hybrid.h"
 
-enum { MAX_PARTIAL_LIMIT = 1 << 12 };
+enum { ESTIMATE_LIMIT = 12 }; /* Of the partial vector search. */
 
 struct HybridWorkspace {
     RowChunk chunk;
@@ -13,8 +13,8 @@ struct HybridWorkspace {
     QueryTerms terms;
     CandidateQueue queue;
     Buffer lists;
-    Hit partial_hits[MAX_PARTIAL_LIMIT];
-    uint64_t partial_filter[MAX_PARTIAL_LIMIT];
+    Hit partial_hits[ESTIMATE_LIMIT];
+    uint64_t partial_filter[ESTIMATE_LIMIT];
 };
 
 /* No row but the hits of the vector search has an inner product above the queue's `dense_bound`. Costs are in seconds,

@@ -38,8 +38,11 @@ static bool register_row(Ranking *ranking, const Hit *hit) {
     uint64_t bits = UINT64_C(1) << (hash >> 14 & 63) | UINT64_C(1) << (hash >> 20 & 63) |
                     UINT64_C(1) << (hash >> 26 & 63);
     if ((*word & bits) == bits)
-        for (const Hit *other = ranking->hits; other < ranking->hits + ranking->count; other++)
-            if (other->row == hit->row && other->shard == hit->shard) return false;
+        for (Hit *other = ranking->hits; other < ranking->hits + ranking->count; other++) {
+            if (other->row != hit->row || other->shard != hit->shard) continue;
+            if (hit->list_score > other->list_score) other->list_score = hit->list_score;
+            return false;
+        }
     *word |= bits;
     return true;
 }
@@ -90,7 +93,8 @@ void rank_batch(RowBatch *batch, Ranking *rankings, size_t ranking_count) {
             kernels->score_vectors(ranking->query, verified.vectors, verified.count, batch->shards[0]->dimension, scores);
             for (size_t i = 0; i < verified.count; i++)
                 if (scores[i] >= ranking->threshold)
-                    offer_hit(ranking, (Hit){scores[i], batch->rows[first + i], batch->shards[first + i], scores[i], 0});
+                    offer_hit(ranking, (Hit){scores[i], batch->rows[first + i], batch->shards[first + i], scores[i], 0,
+                                             batch->list_scores[first + i]});
         }
     }
     batch->count = 0;
@@ -99,6 +103,7 @@ void rank_batch(RowBatch *batch, Ranking *rankings, size_t ranking_count) {
 void rank_rows(const Shard *shard, size_t start, Ranking *rankings, size_t ranking_count) {
     RowBatch batch;
     batch.count = 0;
+    memset(batch.list_scores, 0, sizeof batch.list_scores);
     size_t stop = shard->row_count;
     for (size_t base = start & ~(size_t)63; base < stop; base += 64) {
         uint64_t bits = 0;
@@ -126,6 +131,7 @@ size_t finish_rankings(Ranking *rankings, size_t ranking_count) {
             replace_root(hits, count - 1, hits[count - 1]);
             hits[count - 1] = worst;
         }
+        if (ranking->count > ranking->result_limit) ranking->count = ranking->result_limit;
     }
     size_t size = sizeof(uint32_t) * (1 + ranking_count);
     for (const Ranking *ranking = rankings; ranking < rankings + ranking_count; ranking++) {

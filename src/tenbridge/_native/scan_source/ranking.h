@@ -23,6 +23,7 @@ typedef struct {
     const Shard *shard;
     float dense_score;
     uint16_t matched_terms;
+    int16_t list_score; /* During the search of its segment: the best centroid score of the lists that gave it. */
 } Hit;
 
 /* The best `limit` hits of one query so far, in a heap whose root is the worst. */
@@ -30,6 +31,7 @@ typedef struct {
     const float *query;
     Hit *hits;
     size_t count, limit;
+    size_t result_limit;  /* `finish_rankings` keeps this many. */
     float threshold;      /* A lower score cannot enter. */
     float effort_share;   /* Below 1, segments are searched in part, for an estimate of the best scores. */
     bool is_repeated;     /* The workspace's last search had only this query, and the same segments. */
@@ -41,8 +43,8 @@ typedef struct {
 
 /* `hits` has `limit` elements, and `row_filter` as many zeros. */
 static inline Ranking create_ranking(const float *query, Hit *hits, uint64_t *row_filter, size_t limit) {
-    return (Ranking){
-        .query = query, .hits = hits, .limit = limit, .threshold = -INFINITY, .effort_share = 1, .row_filter = row_filter};
+    return (Ranking){.query = query, .hits = hits, .limit = limit, .result_limit = limit, .threshold = -INFINITY,
+                     .effort_share = 1, .row_filter = row_filter};
 }
 
 enum { ROW_BATCH_SIZE = 64 };
@@ -52,6 +54,7 @@ typedef struct {
     size_t count;
     const Shard *shards[ROW_BATCH_SIZE];
     uint32_t rows[ROW_BATCH_SIZE];
+    int16_t list_scores[ROW_BATCH_SIZE]; /* For `Hit`. The caller of `append_row` sets it. */
     const Float16 *vectors[ROW_BATCH_SIZE];
 } RowBatch;
 

@@ -5,6 +5,8 @@
 #include "sketches.h"
 
 enum { MAX_SHARD_COUNT = 64, MAX_LIST_COUNT = 1 << 16 };
+/* The k for which an `Effort` is calibrated. Equals CALIBRATED_RANK of index/calibration.py. */
+enum { CALIBRATED_LIMIT = 10 };
 
 /* Calibrated for each segment; journal/native-index.md defines the rules that use these values. */
 typedef struct {

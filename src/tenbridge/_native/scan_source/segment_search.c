@@ -33,6 +33,11 @@ static const float DEFERRAL_MARGIN = 0.6f;
 /* Up to this many lists within this score of the centered query's best are always scanned: see mark_nearest_lists. */
 enum { MAX_NEAREST_LIST_COUNT = 8 };
 static const float NEAREST_LIST_MARGIN = 0.06f;
+/* The rows of one template fill hundreds of lists, and their best ones can be in any of them. So every list is scanned
+ * whose angle to the query exceeds the reference list's by less than this (journal/bugs/recall-on-templated-text.md). */
+static const float TIE_ANGLE = 0.1f;
+/* If the worse half of the scanned lists gave more than this share of the hits, the number of lists is doubled. */
+static const float MAX_LATE_HIT_SHARE = 0.1f;
 /* The standard deviation of a code's error, in the units of `error_margin`. A sketch's margin has as many deviations
  * as the code's, and these. */
 static const float CODE_DEVIATION = 0.6f, EXTRA_SKETCH_DEVIATIONS = 1;
@@ -51,6 +56,7 @@ typedef struct {
     SketchQuery sketch_query;
     int32_t probed_from; /* The `probed_count` lists with at least this integer score have been scanned. */
     uint32_t probed_count;
+    uint32_t min_list_count; /* Whatever the calibrated effort is. */
     uint32_t queue_size, next_rerank_size, top_bucket, selected_count;
     Candidate selected[RERANK_BATCH_SIZE];
     uint16_t buckets[BUCKET_COUNT];
@@ -126,6 +132,7 @@ static void start_probe(Probe *probe, Ranking *ranking, const Segment *segment,
     probe->table_base = -TABLE_BIAS * probe->table_step * (padded_dimension / 4);
     kernels->quantize_query(query, padded_dimension, quantized_query);
     probe->ranking = ranking;
+    for (size_t i = 0; i < ranking->count; i++) ranking->hits[i].list_score = INT16_MAX;
     probe->error_margin = segment->effort.error_margin * sqrtf(sqrtf(ranking->effort_share));
     prepare_sketch_query(ranking->query, segment->dimension, &probe->sketch_query);
     probe->probed_count = 0;
@@ -185,8 +192,11 @@ static void load_candidates(Workspace *workspace, const Probe *probe, RowBatch *
     }
     float margin = (EXTRA_SKETCH_DEVIATIONS + probe->error_margin / CODE_DEVIATION) * probe->sketch_query.deviation;
     bound_inner_products(&probe->sketch_query, sketches, probe->selected_count, margin, bounds);
-    for (size_t i = 0; i < probe->selected_count; i++)
-        if (bounds[i] >= threshold && is_live(shards[i], rows[i])) append_row(batch, shards[i], rows[i]);
+    for (size_t i = 0; i < probe->selected_count; i++) {
+        if (bounds[i] < threshold || !is_live(shards[i], rows[i])) continue;
+        batch->list_scores[batch->count] = probe->centroid_scores[probe->selected[i].list];
+        append_row(batch, shards[i], rows[i]);
+    }
     workspace->counters->reranked_count += batch->count;
 }
 
@@ -256,7 +266,7 @@ static float count_required_lists(const Probe *probe, const Segment *segment, fl
     float score = select_maximum(select_minimum(threshold, effort->max_score_ratio * probe->reference_score), MIN_SCORE);
     float count = expf(effort->log_list_count + effort->threshold_exponent * logf(score) +
                        effort->reference_exponent * logf(probe->reference_score));
-    return clamp_value(ceilf(probe->ranking->effort_share * count), 1, segment->list_count);
+    return clamp_value(ceilf(probe->ranking->effort_share * select_maximum(count, probe->min_list_count)), 1, segment->list_count);
 }
 
 /* Returns a score in [low, high) that at least `rank` lists reach, and at most `rank + excess` unless they tie, or
@@ -292,6 +302,21 @@ static bool mark_lists(Workspace *workspace, size_t probe_index) {
     for (size_t i = 0; i < count; i++) mark_list(workspace, workspace->lists[i], probe_index);
     probe->probed_from = low, probe->probed_count += count;
     return true;
+}
+
+/* Like `mark_lists`, for a query that needs no further pass and has no candidates left. Calibration knows only groups of
+ * queries, so this checks that the query's own hits have become rare. */
+static bool mark_further_lists(Workspace *workspace, size_t probe_index) {
+    Probe *probe = &workspace->probes[probe_index];
+    const Ranking *ranking = probe->ranking;
+    if (ranking->effort_share < 1 || !probe->probed_count) return false;
+    int32_t middle_score = find_rank_score(probe->centroid_scores, workspace->segment->list_count, probe->probed_from,
+                                           INT16_MAX, (probe->probed_count + 1) / 2, probe->probed_count / 32);
+    size_t late_count = 0;
+    for (size_t i = 0; i < ranking->count; i++) late_count += ranking->hits[i].list_score < middle_score;
+    if (late_count <= MAX_LATE_HIT_SHARE * ranking->limit) return false;
+    probe->min_list_count = 2 * probe->probed_count;
+    return mark_lists(workspace, probe_index);
 }
 
 /* Marks the lists that would hold the query if it were a row, unless a pass has scanned them. Rows are assigned
@@ -392,10 +417,16 @@ static void search_group(Workspace *workspace, Ranking *rankings, size_t count, 
         int32_t score = find_rank_score(probe->centroid_scores, segment->list_count, INT16_MIN, probe->probed_from,
                                         segment->effort.reference_rank, 0);
         probe->reference_score = select_maximum(score * (1.0f / UNIT_SCORE), MIN_SCORE);
+        float tie_score = cosf(acosf(clamp_value(score * (1.0f / UNIT_SCORE), -1, 1)) + TIE_ANGLE);
+        probe->min_list_count = kernels->count_lists(probe->centroid_scores, segment->list_count, tie_score * UNIT_SCORE);
     }
     while (true) {
         bool is_marked = false;
         for (size_t i = 0; i < count; i++) is_marked |= mark_lists(workspace, i);
+        if (!is_marked) {
+            rerank_candidates(workspace, probes, count, 0);
+            for (size_t i = 0; i < count; i++) is_marked |= mark_further_lists(workspace, i);
+        }
         if (!is_marked) break;
         scan_marked_lists(workspace);
         rerank_candidates(workspace, probes, count, compute_deferral_margin(segment));

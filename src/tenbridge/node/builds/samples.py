@@ -102,22 +102,24 @@ class SiteSampler:
                 await self._pacer.pace_step(sum(map(len, page_texts)), len(page_texts) / limit)
         return texts
 
-    async def collect_calibration_queries(self) -> list[str]:
-        """Return training queries of the local shards, and short excerpts of documents for the rest.
+    async def collect_calibration_samples(self) -> tuple[list[str], list[str]]:
+        """Return training queries of the local shards with short excerpts of documents, and those documents.
 
         At least half are excerpts: training queries alone would cover only the topics that have pairs.
         """
         share = CALIBRATION_QUERY_COUNT // len(self._shards.replicas)
         queries: list[str] = []
+        texts: list[str] = []
         for replica in self._shards.replicas.values():
             pairs = list(islice(replica.state.store.scan_pairs(b""), share // 2))
             queries += [pair.query for _, pair in pairs]
             rows = _sample_live_rows(replica.shared_rows, share - len(pairs), np.random.default_rng())
-            for words in map(str.split, await _read_texts(replica, rows)):
+            texts += (shard_texts := await _read_texts(replica, rows))
+            for words in map(str.split, shard_texts):
                 length = random.randint(4, 10)
                 start = random.randint(0, max(len(words) - length, 0))
                 queries.append(" ".join(words[start : start + length]))
-        return queries
+        return queries, texts
 
     async def _select_training_rows(self, replica: ShardReplica) -> RowSnapshot:
         """Every member gets the model, so a row must pass every member's share filter."""

@@ -217,9 +217,11 @@ class IndexMaintenance:
 
     async def _build_segment(self, sha256: str, job: IndexJob) -> None:
         model_path = await self._models.fetch(sha256)
-        sample_queries = await self._sampler.collect_calibration_queries()
+        sample_queries, sample_texts = await self._sampler.collect_calibration_samples()
         with self._assignments.borrow_workers(sha256, job) as helpers:
-            build_job = BuildJob(str(model_path), msgspec.msgpack.encode(job), sample_queries, len(helpers))
+            build_job = BuildJob(
+                str(model_path), msgspec.msgpack.encode(job), sample_queries, len(helpers), sample_texts
+            )
             callbacks = JobCallbacks(helpers, partial(self._record_progress, job, read_clock()))
             invalid_rows = await self._worker.run_promotable(
                 build_job, dict[int, list[int]], partial(self._is_urgent, sha256), callbacks

@@ -35,12 +35,13 @@ class ProjectionJob(msgspec.Struct, frozen=True, tag=True):
 
 
 class BuildJob(msgspec.Struct, frozen=True, tag=True):
-    """`index_job` is an encoded `IndexJob`; `sample_queries` calibrate it, and peers help with it."""
+    """`index_job` is an encoded `IndexJob`; the samples calibrate it, and peers help with it."""
 
     model_path: str
     index_job: bytes
     sample_queries: list[str]
     helper_count: int = 0
+    sample_texts: list[str] = []
 
 
 class AssignmentJob(msgspec.Struct, frozen=True, tag=True):

@@ -3,6 +3,7 @@
 import itertools
 import logging
 import os
+import random
 import sys
 import threading
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -17,6 +18,7 @@ from tenbridge.encoder.base import Encoder, InvalidModelError
 from tenbridge.encoder.loading import load_encoder
 from tenbridge.errors import TenbridgeError, UnavailableError
 from tenbridge.index.assignment import run_assignment_task
+from tenbridge.index.excerpts import create_query_groups
 from tenbridge.index.jobs import IndexJob, run_index_job
 from tenbridge.logs import configure_logging
 from tenbridge.node.worker.jobs import (
@@ -90,13 +92,16 @@ def _run_job(job_id: int, job: Job, channel: _NodeChannel) -> object:
         features = np.frombuffer(job.features, np.int8).reshape(-1, len(head.weights))
         return head.project_features(features).astype(np.float16).tobytes()
     if isinstance(job, BuildJob):
-        sample_queries = _get_encoder(job.model_path).encode_queries(job.sample_queries)
+        encode_queries = _get_encoder(job.model_path).encode_queries
+        sample_queries = encode_queries(job.sample_queries)
+        query_groups = list(map(encode_queries, create_query_groups(job.sample_texts, random.Random())))
         helpers = [partial(channel.call_helper, job_id, index) for index in range(job.helper_count)]
         return run_index_job(
             msgspec.msgpack.decode(job.index_job, type=IndexJob),
             sample_queries,
             helpers,
             lambda share: channel.send_reply(job_id, JobReply(progress=share)),
+            query_groups,
         )
     if isinstance(job, AssignmentJob):
         return run_assignment_task(Path(job.directory), job.task)
