@@ -1,5 +1,9 @@
 """Actions on the console's pages."""
 
+import csv
+import io
+from pathlib import Path
+
 
 def submit_query(page, query):
     page.get_by_label("Query").fill(query)
@@ -8,6 +12,17 @@ def submit_query(page, query):
 
 def click_button(page, name):
     page.get_by_role("button", name=name, exact=True).first.click()
+
+
+def export_rows(page, button_name):
+    with page.expect_download() as download:
+        click_button(page, button_name)
+    return download.value.suggested_filename, read_rows(download.value)
+
+
+def read_rows(download):
+    content = Path(download.path()).read_bytes().decode("utf-8-sig")
+    return list(csv.DictReader(io.StringIO(content, newline="")))
 
 
 def add_filter(page, field, comparison, value):

@@ -3,7 +3,7 @@
 import pytest
 from playwright.sync_api import expect
 
-from tests.console.support import click_button
+from tests.console.support import click_button, submit_query
 from tests.support import wait_until
 
 OWNER, REQUESTER = "site-01", "site-00"
@@ -174,3 +174,83 @@ def test_browser_without_the_source_of_a_number_marks_it_as_rounded(cluster, ope
     }""")
     click_button(page, "Review")
     expect(page.get_by_role("dialog")).to_contain_text("(this browser rounds it)")
+
+
+@pytest.mark.parametrize(("has_arrived", "expected_text"), [(True, "first"), (False, "edited")])
+def test_edited_justification_makes_no_second_request(cluster, open_console, has_arrived, expected_text):
+    document_id, loader = f"edit-{expected_text}", cluster.create_client(OWNER, "loader")
+    loader.put_document(document_id, f"{expected_text} dugong")
+    page = open_console(REQUESTER, "analyst")
+    submit_query(page, f'"{expected_text} dugong"')
+    click_button(page, "Request access")
+    page.route("**/v1/access-requests", lambda route: (has_arrived and route.fetch(), route.abort()), times=1)
+    page.get_by_label("Justification").fill("first")
+    click_button(page, "Send request")
+    expect(page.get_by_role("alert")).to_contain_text("not confirmed")
+    page.get_by_label("Justification").fill("edited")
+    click_button(page, "Send request")
+    expect(page.get_by_role("link", name="Access requested")).to_be_visible()
+    expect(page.get_by_text("with your earlier justification")).to_have_count(int(has_arrived))
+    requests = cluster.create_client(REQUESTER).list_access_requests(state="pending").requests
+    loader.delete_document(document_id)
+    assert [each.justification for each in requests if each.document_id == document_id] == [expected_text]
+
+
+def test_review_of_a_deleted_document_says_so_in_its_row(cluster, open_console, request_id):
+    page = open_console(OWNER, "approver")
+    expect(page.get_by_role("button", name="Review")).to_be_visible()
+    cluster.create_client(OWNER, "loader").delete_document("case")
+    click_button(page, "Review")
+    expect(page.get_by_role("listitem")).to_contain_text("The document was deleted.")
+    expect(page.get_by_role("listitem")).to_contain_text("There is nothing to review")
+
+
+def test_repeated_decision_is_confirmed(open_console, request_id):
+    page = open_console(OWNER, "approver")
+    page.route("**/denial", lambda route: route.abort(), times=1)
+    click_button(page, "Review")
+    click_button(page, "Decline")
+    expect(page.get_by_role("alert")).to_contain_text("The decision was not confirmed")
+    click_button(page, "Decline")
+    expect(page.get_by_text("No pending requests.")).to_be_visible()
+    expect(page.get_by_text("Declined.")).to_be_visible()
+
+
+def test_excerpt_of_a_document_that_was_loaded_again_is_released(cluster, open_console, request_id):
+    page = open_console(OWNER, "approver")
+    click_button(page, "Review")
+    page.get_by_label("An excerpt").check()
+    page.get_by_label("Excerpt to release").fill("funds left")
+    cluster.create_client(OWNER, "loader").put_document("case", "funds left within an hour")
+    click_button(page, "Approve and release")
+    expect(page.get_by_text("Approved. The content is released")).to_be_visible()
+    assert cluster.create_client(REQUESTER).get_access_request(request_id).content.text == "funds left"
+
+
+def test_empty_release_is_refused_in_the_words_of_the_form(open_console, request_id):
+    page = open_console(OWNER, "approver")
+    click_button(page, "Review")
+    page.get_by_label("An excerpt").check()
+    page.get_by_label("Excerpt to release").fill("[redacted]")
+    click_button(page, "Approve and release")
+    expect(page.get_by_role("alert")).to_contain_text("Select text or metadata")
+
+
+def test_own_requests_have_no_empty_bank_list(open_console, request_id):
+    page = open_console(REQUESTER, "analyst")
+    page.get_by_role("link", name="My requests").click()
+    expect(page.get_by_role("listitem").first).to_be_visible()
+    expect(page.get_by_role("combobox")).to_have_count(2)
+
+
+def test_reading_shows_its_progress_and_a_withdrawal(cluster, open_console, request_id):
+    page, approver, routes = open_console(REQUESTER, "analyst"), cluster.create_client(OWNER, "approver"), []
+    revision = approver.review_access_request(request_id).document.revision
+    approver.approve_access_request(request_id, revision, full_text=True)
+    page.route(f"**/{request_id}", lambda route: routes.append(route))
+    page.get_by_role("link", name="My requests").click()
+    click_button(page, "Read")
+    expect(page.get_by_role("listitem").first).to_contain_text("Loading…")
+    approver.decline_access_request(request_id)
+    wait_until(lambda: page.title() and routes)[0].continue_()
+    expect(page.get_by_role("listitem").first).to_contain_text("The content is no longer released.")

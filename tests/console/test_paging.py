@@ -2,13 +2,13 @@
 
 import csv
 import io
-from pathlib import Path
+import subprocess
 
 import pytest
 from playwright.sync_api import expect
 
-from tests.console.support import click_button, submit_query
-from tests.support.commands import run_command
+from tests.console.support import click_button, export_rows, submit_query
+from tests.support.commands import COMMAND
 
 HOSTILE_ID = '=HYPERLINK("x")'
 
@@ -31,13 +31,6 @@ def load_documents(cluster):
 
 def list_hits(page):
     return page.locator("ol.list > li")
-
-
-def export_rows(page, button_name):
-    with page.expect_download() as download:
-        click_button(page, button_name)
-    content = Path(download.value.path()).read_bytes().decode("utf-8-sig")
-    return download.value.suggested_filename, list(csv.DictReader(io.StringIO(content, newline="")))
 
 
 def test_export_of_an_identifier_has_only_its_holders(cluster, open_console):
@@ -63,10 +56,11 @@ def test_pages_and_the_export_list_every_hit_once(cluster, open_console):
     expect(list_hits(page)).to_have_count(20)
     file_name, rows = export_rows(page, "Export all hits")
     arguments = ("search", '"cash deposits"', "--csv", "--all", "--directory", cluster.directory)
-    expected = list(csv.DictReader(io.StringIO(run_command(*arguments).stdout)))
+    output = subprocess.check_output([*COMMAND, *map(str, arguments)]).decode()
+    expected = list(csv.DictReader(io.StringIO(output, newline="")))
     assert (file_name, len(rows), rows) == ("hits.csv", 25, expected)
     (hostile_row,) = [row for row in rows if row["id"] == f"'{HOSTILE_ID}"]
-    assert (hostile_row["text"], hostile_row["metadata.@note"]) == ("'+cash deposits\n'-1", "a;'=1")
+    assert (hostile_row["text"], hostile_row["metadata.@note"]) == ("'+cash deposits\r\n-1", "a;'=1")
     click_button(page, "Show more")
     expect(list_hits(page)).to_have_count(25)
     expect(page.get_by_role("button", name="Show more")).to_have_count(0)

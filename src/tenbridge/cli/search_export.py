@@ -1,7 +1,5 @@
 """The hits of a search as CSV."""
 
-import csv
-import io
 from collections.abc import Sequence
 from typing import TYPE_CHECKING
 
@@ -18,7 +16,7 @@ _COLUMNS = ("site", "id", "score", "match", "matched", "model_version", "text")
 
 def print_csv(response: "SearchResponse") -> None:
     """Print each document once, the holders of an identifier first. A metadata field is a column."""
-    from tenbridge.loading.report import escape_text
+    from tenbridge.loading.csv_cells import format_csv_row
 
     hits: dict[tuple[str, str], tuple[Hit, str]] = {}
     for is_holder, each_hits in ((True, response.identifier_hits or []), (False, response.hits)):
@@ -32,17 +30,26 @@ def print_csv(response: "SearchResponse") -> None:
         matched = "; ".join(subjects or hit.matched_terms or ())
         values = [_format_value(hit.metadata.get(name)) for name in fields]
         rows.append((hit.site, hit.id, hit.score, match, matched, response.model_version, hit.text, *values))
-    content = io.StringIO()
-    csv.writer(content, lineterminator="\n").writerows(
-        [escape_controls(escape_text(cell)) if isinstance(cell, str) else cell for cell in row]
-        for row in rows
-    )
+    if warning := _describe_warnings(response):
+        rows = [(*rows[0], "warning"), *[(*row, warning) for row in rows[1:]]]
+    content = "".join(f"{format_csv_row(row)}\n" for row in rows)
     configure_stdout("utf-8")
-    print(content.getvalue(), end="", flush=True)
+    # Before a line feed, a carriage return hides nothing on a terminal.
+    print("\r\n".join(map(escape_controls, content.split("\r\n"))), end="", flush=True)
+
+
+def _describe_warnings(response: "SearchResponse") -> str:
+    """Return why the hits may be incomplete, or an empty text."""
+    warnings = [
+        *[f"NOT SEARCHED: {each.site} ({each.reason})." for each in response.missing_sites],
+        *[f"NOT SEARCHED: {site} (withheld)." for site in response.withheld_sites],
+        *[f"NOTICE: {notice.detail}" for notice in response.notices],
+    ]
+    return " ".join(warnings)
 
 
 def _format_value(value: object) -> object:
-    """A spreadsheet would round an integer of many digits, which `escape_text` prevents."""
+    """A spreadsheet would round an integer of many digits, which `format_csv_row` prevents."""
     is_short_number = type(value) is float or (type(value) is int and abs(value) < 10**11)
     if value is None or is_short_number or isinstance(value, str):
         return value

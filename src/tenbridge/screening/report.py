@@ -1,7 +1,5 @@
 """Joins a run's results with its customers."""
 
-import csv
-import io
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from itertools import chain
@@ -9,7 +7,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from tenbridge.files import open_atomically
-from tenbridge.loading.report import escape_text
+from tenbridge.loading.csv_cells import format_csv_row
 from tenbridge.screening.customers import Batch, Customer
 from tenbridge.screening.progress import BatchResult, Match
 
@@ -57,11 +55,8 @@ def list_match_rows(
 
 def write_match_rows(path: Path, rows: Iterable[MatchRow]) -> None:
     with open_atomically(path) as file:
-        text = io.TextIOWrapper(file, "utf-8", newline="")
-        writer = csv.writer(text)
-        writer.writerow(MatchRow._fields)
-        writer.writerows([row, *map(escape_text, cells)] for row, *cells in rows)
-        text.detach()
+        for row in chain([MatchRow._fields], rows):
+            file.write(f"{format_csv_row(row)}\r\n".encode())
 
 
 def list_rows_of_batches(customers: Sequence[Customer], batches: Iterable[Batch]) -> list[int]:

@@ -7,46 +7,57 @@ const MAX_PAGE_SIZE = 200;
 // Of several requests for one document, the first of these states counts.
 const STATE_LABELS = { approved: "Access approved", pending: "Access requested", declined: "Access declined" };
 
-/** Return a function that creates a hit's element. It asks each bank once for the user's requests. */
+const isOpen = (state) => state === "approved" || state === "pending";
+
+function getState(requests, hit) {
+  const states = new Set(requests.filter((each) => each.document_id === hit.id).map((each) => each.state));
+  return Object.keys(STATE_LABELS).find((state) => states.has(state));
+}
+
+/** Return a function that creates a hit's element. For the states, it asks each bank once for the user's requests. */
 export function createAccessActions() {
   const requestsBySite = new Map();
 
-  function showState(element, hit, state) {
+  function showState(element, hit, state, remark = null) {
     const link = createElement("a", { href: "#requests" }, STATE_LABELS[state]);
-    setChildren(element, link, state === "declined" && [" ", createRequestButton(element, hit, "Request again")]);
+    setChildren(element, link, remark, state === "declined" && [" ", createRequestButton(element, hit, "Request again")]);
   }
 
+  /** A failure only hides states: the user can still send a request, which then reports the cause. */
   async function findState(hit) {
-    if (!requestsBySite.has(hit.site)) requestsBySite.set(hit.site, listRequests(hit.site));
-    const requests = (await requestsBySite.get(hit.site)).filter((each) => each.document_id === hit.id);
-    return Object.keys(STATE_LABELS).find((state) => requests.some((each) => each.state === state));
+    if (!requestsBySite.has(hit.site)) requestsBySite.set(hit.site, listRequests(hit.site).catch(() => []));
+    return getState(await requestsBySite.get(hit.site), hit);
   }
 
   function createRequestButton(element, hit, label) {
-    const onRequested = (request) => showState(element, hit, request.state);
+    const onRequested = (state, remark) => showState(element, hit, state, remark);
     const button = createButton(label, async () => {
       button.disabled = true;
+      // Another row or tab may have requested the document since the states were read.
+      requestsBySite.delete(hit.site);
       const state = await findState(hit);
       button.disabled = false;
-      if (button.isConnected && [undefined, "declined"].includes(state)) openRequestDialog(hit, onRequested);
+      if (isOpen(state)) onRequested(state);
+      else if (element.isConnected) openRequestDialog(hit, onRequested);
     });
     return button;
   }
 
   return (hit) => {
     const element = createText("span.action");
-    element.append(createRequestButton(element, hit, "Request access"));
-    findState(hit).then((state) => state && showState(element, hit, state));
+    const button = createRequestButton(element, hit, "Request access");
+    element.append(button);
+    findState(hit).then((state) => state && button.parentNode && showState(element, hit, state));
     return element;
   };
 }
 
-/** A failure only hides states: the user can still send a request, which then reports the cause. */
 async function listRequests(site) {
   const requests = [];
   const parameters = new URLSearchParams({ site, limit: MAX_PAGE_SIZE });
   for (;;) {
-    const page = await callApi(`v1/access-requests?${parameters}`).catch(() => ({ requests: [] }));
+    const page = await callApi(`v1/access-requests?${parameters}`);
+    if (page.missing_sites.length) throw new Error(`${site} did not say whether it has your request. Try again in a moment.`);
     requests.push(...page.requests);
     if (!page.next_cursor) return requests;
     parameters.set("cursor", page.next_cursor);
@@ -57,12 +68,25 @@ function openRequestDialog(hit, onRequested) {
   const justification = createElement("textarea", { required: true, rows: 4, maxlength: 2000 });
   // One key for the dialog: sending again after a timeout does not create a second request.
   const headers = { "Idempotency-Key": crypto.randomUUID() };
+  // The key covers the text, so an edited text would be a second request if one of these has arrived.
+  const unconfirmedTexts = new Set();
   openDialog("Request access", (close) => {
     async function sendRequest() {
-      const body = { site: hit.site, id: hit.id, justification: justification.value };
-      const request = await callApi("v1/access-requests", { body, headers });
-      close();
-      onRequested(request);
+      const text = justification.value;
+      const isEdited = [...unconfirmedTexts].some((each) => each !== text);
+      const earlierState = isEdited && getState(await listRequests(hit.site), hit);
+      if (isOpen(earlierState)) {
+        close();
+        return onRequested(earlierState, " with your earlier justification");
+      }
+      try {
+        const request = await callApi("v1/access-requests", { body: { site: hit.site, id: hit.id, justification: text }, headers });
+        close();
+        onRequested(request.state);
+      } catch (error) {
+        if (!(error.problem?.status < 500)) unconfirmedTexts.add(text);
+        throw error;
+      }
     }
     return createForm(
       "The request was not confirmed",

@@ -17,7 +17,7 @@ const RESPONSE_MEMBERS = [
   [/^GET v1\/watches$/, ["watches"]],
   [/^(POST|DELETE) v1\/watches/, ["watch_id"]],
   [/^GET v1\/watch-events\?/, ["events", "next_cursor"]],
-  [/^GET v1\/documents\//, ["id", "text"]],
+  [/^GET v1\/document(s\/|\?)/, ["id", "text"]],
   [/^POST v1\/feedback$/, ["id", "relevant"]],
 ];
 const PROBLEM_MEMBERS = ["type", "title", "status", "code", "detail"];
@@ -71,6 +71,14 @@ function parseObject(text, members) {
   } catch {
     return null;
   }
+}
+
+/** Return the same text for equal JSON values, whatever the order of their members and the spelling of numbers. */
+export function formatCanonicalJson(value) {
+  const isObject = (each) => each && Object.getPrototypeOf(each) === Object.prototype;
+  const sortMembers = (_key, each) =>
+    isObject(each) ? Object.fromEntries(Object.entries(each).sort(([left], [right]) => (left < right ? -1 : 1))) : each;
+  return JSON.stringify(JSON.parse(JSON.stringify(value), keepLargeInteger), sortMembers);
 }
 
 // An account number stored as a JSON number can have more digits than a double.

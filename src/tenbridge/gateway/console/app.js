@@ -51,6 +51,7 @@ function showPage() {
   setChildren(navigation, pages.map(createLink));
   const content = keptPages.get(current) ?? current.create(identity);
   if (current.keepsState) keptPages.set(current, content);
+  content.dispatchEvent(new Event("show"));
   showContent(current.title, [createElement("h1", { tabindex: -1 }, current.title), content]);
 }
 

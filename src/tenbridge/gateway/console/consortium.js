@@ -1,10 +1,12 @@
 // Every bank's versions and builds, round participation, and quality by version.
 
 import { callApi } from "./api.js";
-import { createBadge, createElement, createNotice, createTable, createText, setChildren } from "./dom.js";
+import { createBadge, createElement, createNotice, createTable, createText, refreshWhileShown, setChildren } from "./dom.js";
 import { formatCount, formatDuration, formatFinish, formatTime } from "./format.js";
 
 const REFRESH_INTERVAL_MS = 5_000;
+// From `_list_search_problems` in routes/status.py.
+const COVERAGE_PROBLEM = /^searches are refused: they need \d+ of \d+ sites, and these are missing: (.*)/;
 const MODEL_TONES = { active: "good", building: "info", committed: "info", rejected: "bad" };
 const ROUND_TONES = { committed: "good", running: "info", failed: "bad", unknown: "warning" };
 
@@ -28,14 +30,7 @@ export function createConsortiumPage(identity) {
     setChildren(ownBank, status.value && (outage || !status.value.healthy) && createOwnStatus(status.value));
   }
 
-  async function refreshWhileShown() {
-    do {
-      if (!document.hidden) await refresh();
-      await new Promise((resolve) => setTimeout(resolve, REFRESH_INTERVAL_MS));
-    } while (page.isConnected);
-  }
-
-  refreshWhileShown();
+  refreshWhileShown(page, refresh, REFRESH_INTERVAL_MS);
   return page;
 }
 
@@ -62,11 +57,21 @@ function createOutage(error, status, lastUpdateTime) {
   return createNotice("warning", "The coordinator is unavailable", createText("p", `${effect} ${age}`));
 }
 
+/** A bank's status is also unhealthy if its searches lack too many of the other banks. */
+function describeHealth({ site, healthy, replicas_healthy: hasHealthyReplicas, problems }) {
+  if (healthy) return `Your bank, ${site}, is healthy.`;
+  const missingBanks = problems.map((problem) => COVERAGE_PROBLEM.exec(problem)?.[1]).find(Boolean);
+  const lacksOnlyOthers = missingBanks?.split(", ").every((bank) => !bank.startsWith(`${site} (`));
+  return hasHealthyReplicas && lacksOnlyOthers
+    ? "Searches are refused, because other banks are missing."
+    : `Your bank, ${site}, is not healthy.`;
+}
+
 function createOwnStatus(status) {
   const version = status.active_version ?? "not confirmed";
   return createNotice(
     status.healthy ? "good" : "warning",
-    `Your bank, ${status.site}, is ${status.healthy ? "healthy" : "not healthy"}. Active version: ${version}.`,
+    `${describeHealth(status)} Active version: ${version}.`,
     status.problems.length > 0 &&
       createText(
         "ul",

@@ -100,6 +100,14 @@ function openErrorDialog(failure) {
   );
 }
 
+/** Call `refresh` now, and then `intervalMs` after each call, until `page` is removed. A hidden tab skips it. */
+export async function refreshWhileShown(page, refresh, intervalMs) {
+  do {
+    if (!document.hidden) await refresh();
+    await new Promise((resolve) => setTimeout(resolve, intervalMs));
+  } while (page.isConnected);
+}
+
 /** Show and return a modal dialog. `createContent(close)` returns its children. */
 export function openDialog(title, createContent) {
   const dialog = createElement("dialog", { "aria-label": title, onclose: () => dialog.remove() });

@@ -1,6 +1,6 @@
 // The search form's controls for `filter` and `group_by`. Active conditions are always visible.
 
-import { createButton, createElement, createField, createMultilineInput, createText, setChildren } from "./dom.js";
+import { createButton, createElement, createField, createMultilineInput, createText, formatValue, setChildren } from "./dom.js";
 
 const OPERATOR_LABELS = { in: "is", gte: "at least", gt: "above", lte: "at most", lt: "below" };
 const JSON_SCALAR = /^(true|false|null|-?(0|[1-9]\d*)(\.\d+)?)$/;
@@ -61,6 +61,17 @@ export function createFilterControls() {
       );
     },
   };
+}
+
+/** Return each entry of a request's `filter` in the words of the form. */
+export function describeFilter(filter) {
+  const isOperands = (value) => value && Object.getPrototypeOf(value) === Object.prototype;
+  const describeOperand = ([operator, value]) =>
+    `${OPERATOR_LABELS[operator] ?? "is"} ${[...new Set([value].flat().map(formatValue))].join(" or ")}`;
+  return Object.entries(filter).map(([key, condition]) => {
+    const operands = Object.entries(isOperands(condition) ? condition : { in: condition });
+    return `${key === "site" ? "bank" : key.replace(/^metadata\./, "")} ${operands.map(describeOperand).join(" and ")}`;
+  });
 }
 
 function createCondition(onRemove) {

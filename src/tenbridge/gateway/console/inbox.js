@@ -1,6 +1,6 @@
 // An approver's inbox. Nothing is selected for release until the approver selects it.
 
-import { callApi } from "./api.js";
+import { callApi, formatCanonicalJson } from "./api.js";
 import {
   createButton,
   createElement,
@@ -38,7 +38,8 @@ const openRefused = (request, ...others) => openReview({ request, isRefused: tru
 function openReview(review, reload, confirm, notice = null, noteText = "") {
   const { request, document: reviewed, is_requester_blocked: isBlocked, isRefused = false } = review;
   // Another approver has declined the request, or the document was removed, since the list was loaded.
-  if (!reviewed && !isRefused) return reload();
+  if (!reviewed && !isRefused)
+    return confirm(request, `There is nothing to review: the request is ${request.state} now.`, "warning");
   const isPending = request.state === "pending";
   const selection = isPending && !isRefused && createSelection(reviewed);
   const note = createElement("input", { maxlength: 2000, placeholder: "Optional; the requester sees it" });
@@ -52,7 +53,7 @@ function openReview(review, reload, confirm, notice = null, noteText = "") {
       const body = { note: note.value || undefined, ...fields };
       let decided;
       try {
-        decided = await callApi(`${path}/${decision}`, { body });
+        decided = await postDecision(path, decision, body, reviewed);
       } catch (error) {
         const { code, status, state } = error.problem;
         if (code === "signed_out" || status === 400) throw error;
@@ -63,6 +64,7 @@ function openReview(review, reload, confirm, notice = null, noteText = "") {
         const title = "The document has changed, and nothing was released. Review its new content.";
         openReview(await callApi(path), reload, confirm, createError(title, error), note.value);
       }
+      dialog.removeEventListener("close", reload);
       close();
       if (decided) confirm(decided, describeDecision(decided));
     }
@@ -93,6 +95,19 @@ function openReview(review, reload, confirm, notice = null, noteText = "") {
     });
     return form;
   });
+}
+
+/** Loading a document again gives it a new revision. The approval applies to that if its content is the reviewed one. */
+async function postDecision(path, decision, body, reviewed) {
+  try {
+    return await callApi(`${path}/${decision}`, { body });
+  } catch (error) {
+    if (decision !== "approval" || error.problem.status !== 409 || error.problem.state) throw error;
+    const { document: current } = await callApi(path);
+    const formatContent = ({ text, metadata }) => formatCanonicalJson([text, metadata]);
+    if (!current || formatContent(current) !== formatContent(reviewed)) throw error;
+    return callApi(`${path}/${decision}`, { body: { ...body, revision: current.revision } });
+  }
 }
 
 const createBlockWarning = ({ requester_site: site }) =>

@@ -2,7 +2,20 @@
 
 // A parameter, a filter's field, or a server's address.
 const TECHNICAL_TERM = /\b[a-z_.]+=|^filter\.| at \S+:\d+\b/;
+const FIELD_LABELS = { names: "Names", exclude_terms: "Exclude", terms: "The quoted text", query: "Query", purpose: "Purpose" };
+const getLabel = (field) => FIELD_LABELS[field] ?? field.replaceAll("_", " ");
 const PHRASES = [
+  [/^the approval releases nothing.*/s, "The approval releases nothing. Select text or metadata; [redacted] alone is no excerpt."],
+  [/^search needs terms, names.*/s, "A watch needs a name, a quoted phrase or an identifier."],
+  [/^(?:search\.)?(\w+)\[\d+\]=/, (_, field) => `${getLabel(field)}: `],
+  [/^(?:search\.)?(\w+) (has [\d,]+ \w+, above the limit)/, (_, field, rest) => `${getLabel(field)} ${rest}`],
+  [/^(?:search\.)?(\w+)=.*: Expected `array` of length <= (\d+)$/s, (_, field, limit) => `${getLabel(field)} can have at most ${limit} entries.`],
+  [/use exclude_terms \(--exclude\)/, "use the field Exclude"],
+  [/^cursor has listed too many hits.*/s, "The list is too long to continue. Divide the search with a filter, or by bank."],
+  [/^filter\.site names \[(.*)\], which are no members/, "No bank is named $1"],
+  [/of sites=\[(.*?)\] match already; add a term/, "of $1 match already; add a quoted phrase"],
+  [/^watch_id=.* is no watch of yours/s, "This watch no longer exists."],
+  [/^id=.* names no document of this site.*/s, "Your bank no longer has this document."],
   [/^filter\.site=(.*) is not a member site/, "No bank is named $1"],
   [/^filter\.(.+?)=\{.*\} is an empty range.*/s, 'The filter on $1 is an empty range: its "at least" or "above" value must be the lower one.'],
   [/^filter\.(.+?)\.(?:gte?|lte?)=(.+?): a field's bounds/s, "The filter on $1 cannot compare with $2: its values"],
@@ -27,10 +40,11 @@ const TEMPORARY_PROBLEMS = {
 };
 
 export function describeProblem({ code, detail }) {
-  if (!TECHNICAL_TERM.test(detail)) return detail;
-  if (Object.hasOwn(TEMPORARY_PROBLEMS, code)) return TEMPORARY_PROBLEMS[code];
+  const isTechnical = TECHNICAL_TERM.test(detail);
+  if (isTechnical && Object.hasOwn(TEMPORARY_PROBLEMS, code)) return TEMPORARY_PROBLEMS[code];
   const phrase = PHRASES.find(([pattern]) => pattern.test(detail));
   if (phrase) return detail.replace(...phrase);
+  if (!isTechnical) return detail;
   return detail
     .replace(/^filter\./, "The filter on ")
     .replace(/\bsite=/g, "bank ")

@@ -24,8 +24,8 @@ const END_REASONS = {
 /**
  * `describeParty(request)` names the other side. `getAction(request)` returns null, or a `label` and
  * `open(details, reload, confirm)`, which receives the full record from `path/ID`. If that gets 403, the optional
- * `openRefused(request, reload, confirm, notice)` is called instead. `confirm(decided, message)` updates the
- * request's item without a reload, which would lose the position.
+ * `openRefused(request, reload, confirm, notice)` is called instead. `confirm(decided, message, tone)` updates
+ * the request's item without a reload, which would lose the position.
  */
 export function createRequestList({ path, initialState, describeParty, getAction }) {
   const createOption = (value) =>
@@ -47,6 +47,8 @@ export function createRequestList({ path, initialState, describeParty, getAction
   let siteCounts = null;
   siteField.hidden = true;
   const container = createElement("div.stack");
+  // The outcome of a request whose item is no longer listed.
+  const confirmation = createElement("div", { hidden: true });
   // Set until a request's dialog opens, so that further clicks open no second one.
   let isOpening = false;
 
@@ -57,6 +59,7 @@ export function createRequestList({ path, initialState, describeParty, getAction
       list: createElement("ol.card.list"),
     };
     setChildren(container, elements.status, elements.list);
+    confirmation.hidden = true;
     loadPage(elements, new Map(), null);
   }
 
@@ -118,26 +121,34 @@ export function createRequestList({ path, initialState, describeParty, getAction
   function createItem(request) {
     const action = getAction(request);
     const failure = createElement("div");
-    function confirm(decided, message) {
+    function confirm(decided, message, tone = "good") {
+      const notice = createElement("div", { role: "status", tabindex: -1 }, createNotice(tone, message));
       // The list was reloaded while the decision was sent.
-      if (!item.isConnected) return reload();
-      const notice = createElement("div", { role: "status", tabindex: -1 }, createNotice("good", message));
+      if (!item.isConnected) {
+        reload();
+        setChildren(confirmation, notice);
+        confirmation.hidden = false;
+        return notice.focus();
+      }
       const decidedItem = createItem(decided);
       decidedItem.append(notice);
       item.replaceWith(decidedItem);
       notice.focus({ preventScroll: true });
-      if (siteCounts && state.value === request.state) siteCounts[request.requester_site]--;
+      if (siteCounts && state.value === request.state && decided.state !== request.state)
+        siteCounts[request.requester_site]--;
       showCounts();
     }
     async function openRequest() {
       if (isOpening) return;
       isOpening = true;
       try {
-        setChildren(failure);
+        setChildren(failure, createText("p.muted", "Loading…"));
         const details = await callApi(`${path}/${encodeURIComponent(request.request_id)}`);
+        setChildren(failure);
         if (container.isConnected) action.open(details, reload, confirm);
       } catch (error) {
         const notice = createError("The request could not be opened", error);
+        setChildren(failure);
         if (error.problem?.status === 403 && action.openRefused && container.isConnected)
           action.openRefused(request, reload, confirm, notice);
         else setChildren(failure, notice);
@@ -175,6 +186,7 @@ export function createRequestList({ path, initialState, describeParty, getAction
       createButton("Refresh", reload),
       count,
     ),
+    confirmation,
     container,
   );
 }

@@ -12,9 +12,9 @@ export function createRequestsPage() {
   });
 }
 
-function openContent(request, reload) {
+function openContent(request, _reload, confirm) {
   // The owner has withdrawn the approval or removed the document since the list was loaded.
-  if (!request.content) return reload();
+  if (!request.content) return confirm(request, "The content is no longer released.", "warning");
   openDialog(`Released by ${request.site}`, (close) =>
     createText(
       "div.stack",

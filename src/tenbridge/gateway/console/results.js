@@ -1,20 +1,14 @@
 // The outcome of a search. It states its coverage first, so "not searched" never reads as "no match".
 
-import { callApi } from "./api.js";
-import { createElement, createNotice, createText, formatValue, setChildren } from "./dom.js";
+import { createButton, createElement, createNotice, createText, setChildren } from "./dom.js";
 import { createMissingList, formatCount } from "./format.js";
 import { createHitList } from "./hits.js";
 import { createHolderButton, createHolderTable, listIdentifiers, searchEachIdentifier } from "./holders.js";
+import { MAX_PAGE_SIZE, createPagingControls, fetchHolderPage } from "./paging.js";
+import { listUnsearchedSites, selectHits } from "./responses.js";
 
-const MAX_HIT_COUNT = 1_000;
 const IDENTIFIER_SCOPE =
   "Identifiers are searched in the text, in all fields of your bank, and in the fields that other banks release.";
-
-/** A bank that withholds a field counts as covered, but none of its documents was compared. */
-const listUnsearchedSites = (response) => [
-  ...response.missing_sites,
-  ...(response.withheld_sites ?? []).map((site) => ({ site, reason: "withheld" })),
-];
 
 const getBankNoun = (request) => (request.filter?.site ? "selected bank" : "bank");
 
@@ -48,14 +42,15 @@ export function createFailure(error) {
   );
 }
 
-export function createResults(response, request, identity, holderOptions) {
-  const [identifiers, identifierHits] = [listIdentifiers(response), response.identifier_hits ?? []];
-  const getKey = ({ site, id, metadata: { case_id: caseId } }) =>
-    request.group_by && isCaseId(caseId) ? `${site} ${formatValue(caseId)}` : `${site}/${id}`;
-  const shownKeys = new Set(identifierHits.map(getKey));
-  const otherHits = response.hits.filter((hit) => !shownKeys.has(getKey(hit)));
+/**
+ * `search` is described at `createPagingControls`. It also has `selectedHolder`, which is null or the `site` and
+ * optional `identifier` whose documents replace all other hits, `selectHolder(holder)`, and `onVersionChange(version)`.
+ */
+export function createResults(response, request, identity, search) {
+  const identifiers = listIdentifiers(response);
+  const { identifier_hits: identifierHits, hits: otherHits } = selectHits(response, request);
   const phrases = request.terms?.map((term) => `“${term}”`).join(" and ");
-  const title = `${shownKeys.size ? "Other" : "Most"} similar documents${phrases ? ` with ${phrases}` : ""}`;
+  const title = `${identifierHits.length ? "Other" : "Most"} similar documents${phrases ? ` with ${phrases}` : ""}`;
   const similarHits = createHitsOrAbsence(otherHits, response, request, identity);
   // A number in a sentence may be an amount, so its absence is not the answer to the query.
   const hasOtherWords = countAlphanumerics(request.query) > countAlphanumerics(identifiers.join(""));
@@ -66,15 +61,12 @@ export function createResults(response, request, identity, holderOptions) {
     const note = `${absence} ${IDENTIFIER_SCOPE}${describeRestriction(request)}${describeUnsearchedSites(response)}`;
     return createSection(title, identifiers.length > 0 && createText("p.muted", note), similarHits);
   }
+  const similarSection = createSection(title, similarHits);
   return [
-    createIdentifierSection(response, request, identity, holderOptions),
-    (otherHits.length > 0 || !shownKeys.size) && createSection(title, similarHits),
+    createIdentifierSection(response, request, identity, search, similarSection),
+    (otherHits.length > 0 || !identifierHits.length) && similarSection,
   ];
 }
-
-/** Equal to the rule of `get_case_id` in terms/conditions.py. */
-const isCaseId = (value) =>
-  typeof value === "string" ? value !== "" : Number.isInteger(value) || JSON.isRawJSON?.(value);
 
 const countAlphanumerics = (text) => text.replace(/[^\p{L}\p{N}]/gu, "").length;
 
@@ -83,7 +75,7 @@ const createSection = (title, ...children) =>
 
 const createHitsOrAbsence = (hits, response, request, identity, nameIdentifiers) =>
   hits.length
-    ? createHitList(hits, request.query, identity, response.ranking, nameIdentifiers)
+    ? createHitList(hits, request.query || request.names.join("; "), identity, response.ranking, nameIdentifiers)
     : createText("p.card.empty", describeAbsence(response, request));
 
 function describeUnsearchedSites(response) {
@@ -107,20 +99,10 @@ function describeAbsence(response, request) {
   return `No match at any ${getBankNoun(request)}.`;
 }
 
-/** Large documents can exceed the size limit of a response, so `k` is halved until they fit. */
-async function searchWithinSizeLimit(body) {
-  try {
-    return await callApi("v1/search", { body });
-  } catch (error) {
-    if (error.problem?.code !== "limit_exceeded" || body.k === 1) throw error;
-    return searchWithinSizeLimit({ ...body, k: Math.floor(body.k / 2) });
-  }
-}
-
 /** One bank can fill the top k, so every holder has a button that lists its own documents. */
-function createIdentifierSection(response, request, identity, { selectedHolder, onVersionChange }) {
+function createIdentifierSection(response, request, identity, search, similarSection) {
   const holders = response.identifier_sites ?? [];
-  const container = createElement("div");
+  const container = createElement("div.stack");
   const identifiers = listIdentifiers(response);
   const results = identifiers.length > 1 && searchEachIdentifier(identifiers, request, response.model_version);
 
@@ -148,20 +130,35 @@ function createIdentifierSection(response, request, identity, { selectedHolder, 
     ];
   }
 
+  function showListing(holder, ...children) {
+    search.selectHolder(holder);
+    similarSection.hidden = Boolean(holder);
+    setChildren(container, holder && createText("div", createButton("Show all banks", showAllBanks)), children);
+  }
+
+  const showAllBanks = () => showListing(null, createListing(response, request));
+
   /** Without `identifier`, the documents with any of the query's are listed. */
   async function showHolder(site, identifier) {
+    const holder = { site, identifier };
     // A response that arrives after another click fills an element that is no longer on the page.
     const listing = createText("div.stack", createText("p.muted", "Searching…"));
-    setChildren(container, listing);
-    const body = { ...request, query: identifier ?? request.query, filter: { ...request.filter, site }, k: MAX_HIT_COUNT };
+    showListing(holder, listing);
+    const body = { ...request, query: identifier ?? request.query, filter: { ...request.filter, site }, k: MAX_PAGE_SIZE };
+    const hits = createElement("div.stack");
+    function showPages(pages) {
+      const hasWarning = pages.notices?.length > 0 || listUnsearchedSites(pages).length > 0;
+      setChildren(hits, hasWarning && createCoverage(pages, body), createListing(pages, body, identifier));
+    }
     try {
-      const holderResponse = await searchWithinSizeLimit({ ...body, min_version: response.model_version });
-      if (holderResponse.model_version === response.model_version) {
-        const banner = holderResponse.notices?.length > 0 && createCoverage(holderResponse, body);
-        setChildren(listing, banner, createListing(holderResponse, body, identifier));
-      } else if (listing.isConnected) {
+      const page = await fetchHolderPage({ ...body, min_version: response.model_version });
+      if (page.model_version === response.model_version) {
+        showPages(page);
+        const list = { request: body, response: page, isHolderList: true };
+        setChildren(listing, hits, page.identifier_hits.length > 0 && createPagingControls(list, showPages, search));
+      } else if (search.isCurrent() && search.selectedHolder === holder) {
         // Scores of two model versions are not comparable, so the whole page changes to the new one.
-        onVersionChange(holderResponse.model_version, site);
+        search.onVersionChange(page.model_version);
       }
     } catch (error) {
       setChildren(listing, createFailure(error));
@@ -169,8 +166,8 @@ function createIdentifierSection(response, request, identity, { selectedHolder, 
   }
 
   const buttons = holders.map((holder) => createHolderButton(holder, () => showHolder(holder.site)));
-  setChildren(container, createText("div.stack", createListing(response, request)));
-  if (selectedHolder) showHolder(selectedHolder);
+  if (search.selectedHolder) showHolder(search.selectedHolder.site, search.selectedHolder.identifier);
+  else showAllBanks();
   return createSection(
     "Documents with this identifier",
     results ? createHolderTable(identifiers, results, showHolder) : createText("p.name", identifiers[0]),

@@ -3,9 +3,10 @@
 import { callApi } from "./api.js";
 import { createButton, createElement, createField, createMultilineInput, createText, setChildren } from "./dom.js";
 import { createFilterControls } from "./filters.js";
+import { parseExcludedTerms, parseNames } from "./lists.js";
 import { createPagingControls } from "./paging.js";
 import { createCoverage, createFailure, createResults } from "./results.js";
-import { createWatchControl } from "./watches.js";
+import { createWatchControl } from "./watch-conditions.js";
 
 // A person prefers a complete answer to a fast one.
 const SEARCH_TIMEOUT_MS = 5_000;
@@ -13,9 +14,6 @@ const SEARCH_TIMEOUT_MS = 5_000;
 const QUOTED_PHRASE = /["“”„]([^"“”„]*)["“”]/g;
 const QUOTE = /["“”„]/g;
 const LETTER_OR_DIGIT = /[\p{L}\p{N}]/u;
-// A comma is a part of "Rossi, Maria" and of "9,500".
-const NAME_SEPARATOR = /[;\n]/;
-const TERM_SEPARATOR = /[;\n]|,\s/;
 
 export function createSearchPage(identity) {
   const query = createMultilineInput({
@@ -39,9 +37,11 @@ export function createSearchPage(identity) {
   const summary = createElement("div", { role: "status" });
   const results = createElement("div.stack");
   let searchNumber = 0;
+  let watchControl = null;
 
   function clearAnswer() {
     searchNumber++;
+    watchControl = null;
     setChildren(summary);
     setChildren(results);
   }
@@ -50,46 +50,60 @@ export function createSearchPage(identity) {
     event.preventDefault();
     clearAnswer();
     try {
+      const [nameList, excludedList] = [parseNames(names.value), parseExcludedTerms(excludedTerms.value)];
       const body = {
-        ...parseQuery(query.value.trim() ? query.value : names.value.replace(QUOTE, "")),
-        names: splitList(names.value, NAME_SEPARATOR),
-        exclude_terms: splitList(excludedTerms.value, TERM_SEPARATOR),
+        ...(query.value.trim() || !nameList.values ? parseQuery(query.value) : { query: "" }),
+        names: nameList.values,
+        exclude_terms: excludedList.values,
         ...filters.readOptions(),
         k: Number(hitCount.value),
         purpose: purpose.value || undefined,
         timeout_ms: SEARCH_TIMEOUT_MS,
       };
-      runSearch(body, filters.listNotices());
+      runSearch(body, [...nameList.notices, ...excludedList.notices, ...filters.listNotices()]);
     } catch (error) {
       setChildren(summary, createFailure(error));
     }
   }
 
-  /** `selectedHolder` is the bank whose documents with the query's identifier are listed. */
-  async function runSearch(body, filterNotices, selectedHolder) {
+  /** `inputNotices` concern the form's own reading of its fields. `selectedHolder` is as in `createResults`. */
+  async function runSearch(body, inputNotices, selectedHolder = null) {
     clearAnswer();
     const ownNumber = searchNumber;
     setChildren(summary, createText("p.muted", "Searching…"));
-    const onVersionChange = (version, site) => runSearch({ ...body, min_version: version }, filterNotices, site);
+    const [hits, paging] = [createElement("div.stack"), createElement("div")];
+    let shownPages;
+    const search = {
+      request: body,
+      inputNotices,
+      selectedHolder,
+      selectHolder(holder) {
+        search.selectedHolder = holder;
+        paging.hidden = Boolean(holder);
+      },
+      isCurrent: () => ownNumber === searchNumber,
+      onMissingSites: (sites) => setChildren(summary, createCoverage({ ...shownPages, missing_sites: sites }, body)),
+      onRestart: () => runSearch(body, inputNotices, search.selectedHolder),
+      onVersionChange: (version) => runSearch({ ...body, min_version: version }, inputNotices, search.selectedHolder),
+    };
+    function showPages(pages) {
+      shownPages = { ...pages, notices: [...inputNotices, ...(pages.notices ?? [])] };
+      setChildren(summary, createCoverage(shownPages, body));
+      setChildren(hits, createResults(shownPages, body, identity, search));
+      filters.suggestFields([...(pages.identifier_hits ?? []), ...pages.hits]);
+    }
     try {
       const response = await callApi("v1/search", { body });
-      if (ownNumber !== searchNumber) return;
-      response.notices = [...filterNotices, ...(response.notices ?? [])];
+      if (!search.isCurrent()) return;
       const retry =
-        response.notices.some(({ code }) => code === "phrase_required") &&
+        response.notices?.some(({ code }) => code === "phrase_required") &&
         createText("div", createButton("Ignore the quotes", searchWithoutQuotes));
-      const hits = createElement("div.stack");
-      const onResponse = (pages) => {
-        setChildren(summary, createCoverage(pages, body));
-        setChildren(hits, createResults(pages, body, identity, { selectedHolder, onVersionChange }));
-        filters.suggestFields([...(pages.identifier_hits ?? []), ...pages.hits]);
-      };
-      const onRestart = () => runSearch(body, filterNotices);
-      const paging = response.hits.length > 0 && createPagingControls(body, response, { onResponse, onRestart });
-      onResponse(response);
-      setChildren(results, retry, createWatchControl(body, response), hits, paging);
+      if (response.hits.length) paging.append(createPagingControls({ request: body, response }, showPages, search));
+      showPages(response);
+      watchControl = createWatchControl(body, response);
+      setChildren(results, retry, watchControl?.element, hits, paging);
     } catch (error) {
-      if (ownNumber === searchNumber) setChildren(summary, createFailure(error));
+      if (search.isCurrent()) setChildren(summary, createFailure(error));
     }
   }
 
@@ -115,12 +129,7 @@ export function createSearchPage(identity) {
   );
   // The browser blocks an invalid form without a submit event. The previous answer is not the answer to it.
   form.addEventListener("invalid", clearAnswer, { capture: true });
-  return createText("div.stack", form, summary, results);
-}
-
-function splitList(text, separator) {
-  const items = text.split(separator).map((item) => item.trim());
-  return items.some(Boolean) ? items.filter(Boolean) : undefined;
+  return createElement("div.stack", { onshow: () => watchControl?.refresh() }, form, summary, results);
 }
 
 /** The quotes stay in the query, from which the gateway derives its notices about phrases and operators. */

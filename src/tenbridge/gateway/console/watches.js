@@ -10,37 +10,28 @@ import {
   createForm,
   createNotice,
   createText,
-  formatValue,
   openDialog,
+  refreshWhileShown,
   setChildren,
 } from "./dom.js";
 import { describeMissingReason, formatCount, formatDuration, formatTime } from "./format.js";
+import { createWatchSaver, describeWatch, hasNamesAsQuery } from "./watch-conditions.js";
 
 const ITEMS_PER_STEP = 50;
-const WATCHED_FIELDS = ["query", "terms", "names", "identifiers", "exclude_terms", "filter", "purpose"];
+const REFRESH_INTERVAL_MS = 10_000;
 const DELAY_REASONS = {
   catching_up: "is still being checked",
   too_broad: "had too many matches when the watch was created, and is not watched",
 };
 
-/** Return the control that saves `request`, or null if its answer shows that it cannot be watched. */
-export function createWatchControl(request, response) {
-  if (!request.terms && !request.names && !response.identifiers?.length) return null;
-  const search = Object.fromEntries(WATCHED_FIELDS.map((name) => [name, request[name]]));
-  // One key for the answer: sending again after a timeout does not create a second watch.
-  const headers = { "Idempotency-Key": crypto.randomUUID() };
-  const container = createElement("div");
-  async function createWatch() {
-    await callApi("v1/watches", { body: { search }, headers });
-    setChildren(container, createElement("a", { href: "#watches" }, "Watching for new matches"));
-  }
-  const button = createText("div", createText("button", "Watch for new matches"));
-  setChildren(container, createForm("The watch was not confirmed", createWatch, button));
-  return container;
-}
-
 export function createWatchesPage(identity) {
-  const container = createElement("div.stack");
+  const updateTime = createText("span.muted", "Loading…");
+  const failure = createElement("div");
+  const delayNotice = createElement("div");
+  const eventList = createList("New matches", "No new matches.");
+  const watchList = createList("Your watches", "You have no watch. Search for an identifier, a name or a phrase to create one.");
+  const content = createText("div.stack", delayNotice, eventList.element, watchList.element);
+  let loadNumber = 0;
   // The events that earlier loads have read. A refresh asks only for the later ones.
   let known = { events: [], cursor: "" };
 
@@ -55,73 +46,85 @@ export function createWatchesPage(identity) {
   }
 
   async function reload() {
-    // An answer that arrives after another reload fills an element that is no longer on the page.
-    const content = createText("div.stack", createText("p.muted", "Loading…"));
-    setChildren(container, content);
+    const ownNumber = ++loadNumber;
     try {
       const [{ watches }, events] = await Promise.all([callApi("v1/watches"), readEvents()]);
-      const searches = new Map(watches.map((watch) => [watch.watch_id, watch.search]));
-      const createAction = createAccessActions();
-      const createEventItem = (event) => createEvent(event, searches.get(event.watch_id), identity, createAction);
-      const delayedCount = watches.filter((watch) => watch.delays.length).length;
-      setChildren(
-        content,
-        delayedCount > 0 &&
-          createNotice("warning", `Delayed: ${delayedCount} of your watches. Their new matches may be missing below.`),
-        createList("New matches", events, createEventItem) ?? createText("p.card.empty", "No new matches."),
-        createList("Your watches", watches, (watch) => createWatchItem(watch, reload)) ??
-          createText("p.card.empty", "You have no watch. Search for an identifier, a name or a phrase to create one."),
-      );
+      if (ownNumber === loadNumber) showWatches(watches, events);
     } catch (error) {
-      setChildren(content, createError("Your watches could not be loaded", error));
+      if (ownNumber !== loadNumber) return;
+      const alert = createError("Your watches could not be loaded", error);
+      // Rewriting an unchanged alert would make a screen reader repeat it.
+      if (failure.textContent !== alert.textContent) setChildren(failure, alert);
+      content.classList.add("stale");
     }
   }
 
-  reload();
-  return createText("div.stack", createText("div.toolbar", createButton("Refresh", reload)), container);
-}
-
-/** Newest first. Return null for no `items`. */
-function createList(title, items, createItem) {
-  if (!items.length) return null;
-  const list = createElement("ol.card.list");
-  function showItems(stop) {
-    const start = Math.max(0, stop - ITEMS_PER_STEP);
-    list.append(...items.slice(start, stop).reverse().map(createItem));
-    if (!start) return;
-    const more = createText(
-      "li",
-      createButton(`Show older (${start.toLocaleString()})`, () => {
-        more.remove();
-        showItems(start);
-      }),
+  function showWatches(watches, events) {
+    setChildren(updateTime, `Updated ${formatTime(Date.now() / 1000)}`);
+    setChildren(failure);
+    content.classList.remove("stale");
+    const delayedCount = watches.filter((watch) => watch.delays.length).length;
+    const title = `Delayed: ${delayedCount} of your watches. Their new matches may be missing below.`;
+    setChildren(delayNotice, delayedCount > 0 && createNotice("warning", title));
+    const searches = new Map(watches.map((watch) => [watch.watch_id, watch.search]));
+    const createAction = createAccessActions();
+    eventList.update(
+      events,
+      (event) => `${event.event_id} ${event.detected_at} ${searches.has(event.watch_id)}`,
+      (event) => createEvent(event, searches.get(event.watch_id), identity, createAction),
     );
-    list.append(more);
+    watchList.update(watches, (watch) => JSON.stringify(watch), (watch) => createWatchItem(watch, reload));
   }
-  showItems(items.length);
-  return createElement("section", { "aria-label": title }, createText("h2", title), list);
+
+  /** Unlike the timer, it also reads the states of the events' access requests again. */
+  function reloadAll() {
+    eventList.discardItems();
+    reload();
+  }
+
+  const toolbar = createText("div.row", createButton("Refresh", reloadAll), updateTime);
+  const page = createText("div.stack", toolbar, failure, content);
+  refreshWhileShown(page, reload, REFRESH_INTERVAL_MS);
+  return page;
 }
 
-function describeSearch({ query, terms, names, identifiers, exclude_terms: excluded, filter }) {
-  const quote = (text) => `“${text}”`;
-  const conditions = Object.entries(filter ?? {}).map(([name, value]) => `${name}: ${formatValue(value)}`);
-  return [
-    query,
-    ...(terms ?? []).filter((term) => !query?.includes(term)).map(quote),
-    [...(names ?? []), ...(identifiers ?? [])].join(" or "),
-    ...(excluded ?? []).map((term) => `without ${quote(term)}`),
-    ...conditions,
-  ]
-    .filter(Boolean)
-    .join(" · ");
+/** Newest first. `update` keeps the element of each item whose key is unchanged, with its focus and its open text. */
+function createList(title, emptyText) {
+  const element = createElement("div");
+  const list = createElement("ol.card.list");
+  const section = createElement("section", { "aria-label": title }, createText("h2", title), list);
+  let elementsByKey = new Map();
+  let shownCount = ITEMS_PER_STEP;
+
+  function update(items, getKey, createItem) {
+    const olderCount = Math.max(0, items.length - shownCount);
+    const getEntry = (key, create) => [key, elementsByKey.get(key) ?? create()];
+    const entries = items.slice(olderCount).map((item) => getEntry(getKey(item), () => createItem(item)));
+    function showOlder() {
+      shownCount += ITEMS_PER_STEP;
+      update(items, getKey, createItem);
+    }
+    const more = olderCount > 0 && createText("li", createButton(`Show older (${olderCount.toLocaleString()})`, showOlder));
+    elementsByKey = new Map(entries.reverse());
+    const focusedElement = document.activeElement;
+    setChildren(list, [...elementsByKey.values()], more);
+    setChildren(element, items.length ? section : createText("p.card.empty", emptyText));
+    if (list.contains(focusedElement)) focusedElement.focus({ preventScroll: true });
+  }
+
+  return { element, update, discardItems: () => elementsByKey.clear() };
 }
+
+/** A browser removes the path segments "." and "..", also if they are escaped. */
+const getDocumentPath = (id) => (/^\.\.?$/.test(id) ? `v1/document?id=${id}` : `v1/documents/${encodeURIComponent(id)}`);
 
 function createEvent(event, search, identity, createAction) {
   const isOwn = event.site === identity.site;
   const text = createElement("div");
   async function showText() {
+    setChildren(text, createText("p.muted", "Loading…"));
     try {
-      const document = await callApi(`v1/documents/${encodeURIComponent(event.id)}`);
+      const document = await callApi(getDocumentPath(event.id));
       setChildren(text, createText("p.content", document.text));
     } catch (error) {
       setChildren(text, createError("The document could not be read", error));
@@ -136,7 +139,7 @@ function createEvent(event, search, identity, createAction) {
       createText("span.score", formatTime(event.detected_at)),
       isOwn ? createText("span.action", createButton("Read", showText)) : createAction(event),
     ),
-    createText("p.muted", createText("bdi", search ? describeSearch(search) : "A watch that you have deleted")),
+    createText("p.muted", createText("bdi", search ? describeWatch(search) : "A watch that you have deleted")),
     text,
   );
 }
@@ -149,12 +152,14 @@ function createWatchItem(watch, reload) {
       ` ${DELAY_REASONS[reason] ?? describeMissingReason(reason)} (${formatDuration(delay)})`,
     );
   const delayCount = watch.delays.length;
+  const needsRepair = hasNamesAsQuery(watch.search);
   return createText(
     "li",
     createText(
       "div.row",
-      delayCount ? createBadge("warning", `delayed at ${formatCount(delayCount, "bank")}`) : createBadge("good", "current"),
-      createText("bdi.name", describeSearch(watch.search)),
+      delayCount > 0 && createBadge("warning", `delayed at ${formatCount(delayCount, "bank")}`),
+      !delayCount && !needsRepair && createBadge("good", "current"),
+      createText("bdi.name", describeWatch(watch.search)),
       createText("span.score", `since ${formatTime(watch.created_at)}`),
       createText(
         "span.action",
@@ -162,6 +167,23 @@ function createWatchItem(watch, reload) {
       ),
     ),
     delayCount > 0 && createText("ul.missing", watch.delays.map(createDelay)),
+    needsRepair && createRepairNotice(watch, reload),
+  );
+}
+
+function createRepairNotice(watch, reload) {
+  const saveWatch = createWatchSaver({ ...watch.search, query: undefined });
+  const headers = { "Idempotency-Key": crypto.randomUUID() };
+  async function replaceWatch() {
+    await saveWatch();
+    await callApi(`v1/watches/${watch.watch_id}`, { method: "DELETE", headers });
+    await reload();
+  }
+  return createNotice(
+    "warning",
+    "This watch misses documents that lack the number in its names.",
+    createText("p", "Replace it, and search for the names once to see what it has missed."),
+    createForm("The watch was not replaced", replaceWatch, createText("div", createText("button", "Watch only the names"))),
   );
 }
 
@@ -176,7 +198,7 @@ function openDeletionDialog(watch, reload) {
     return createForm(
       "The deletion was not confirmed",
       deleteWatch,
-      createText("p", createText("bdi.name", describeSearch(watch.search))),
+      createText("p", createText("bdi.name", describeWatch(watch.search))),
       createText("p", "You will get no further matches. Those that you have stay."),
       createText("div.buttons", createButton("Cancel", close), createText("button.primary", "Delete watch")),
     );
