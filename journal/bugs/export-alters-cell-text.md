@@ -23,7 +23,7 @@ after `;`, a tab or a line break, but only before text that has the syntax of a 
 | A first line `sep=,` | It becomes the header in CSV libraries. |
 | Tab-separated UTF-16 | It breaks every program that reads the export. |
 
-**Check.** Both exports of 21 documents, 20 with hostile or number-like cells, were converted by LibreOffice Calc 7.4 with formula evaluation on. A control file ran its formulas in all four cases. Excel was not tested.
+**Check.** Both exports of 22 documents with ordinary, hostile and number-like cells were converted by LibreOffice Calc 7.4 with formula evaluation on. A control file ran its formulas in all four cases. Excel was not tested.
 
 | Delimiters of the import | Cells that became formulas |
 |---|---|

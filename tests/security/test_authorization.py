@@ -23,6 +23,7 @@ GATEWAY_ROUTES = PUBLIC_ROUTES | {
     "POST /v1/search": "analyst",
     "POST /v1/search/batch": "analyst",
     "GET /v1/documents/{id}": "analyst loader",
+    "GET /v1/document": "analyst loader",
     "PUT /v1/documents/{id}": "loader",
     "DELETE /v1/documents/{id}": "loader",
     "POST /v1/documents": "loader",

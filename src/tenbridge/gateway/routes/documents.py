@@ -25,12 +25,13 @@ from tenbridge.protocol.api import (
     DocumentResponse,
     PutDocumentRequest,
     PutDocumentResponse,
+    RequestBody,
     TrainingPairLine,
 )
-from tenbridge.protocol.document_limits import check_record_id
+from tenbridge.protocol.document_limits import check_id, check_record_id
 from tenbridge.protocol.documents import GET_DOCUMENT, GetRequest, compute_shard
 from tenbridge.transport.network import SiteClient
-from tenbridge.web.json import JSON_MEDIA_TYPE, create_json_response, decode_json
+from tenbridge.web.json import JSON_MEDIA_TYPE, create_json_response, decode_json, decode_query
 from tenbridge.web.routes import Route, annotate_request, get_token, record_write_attempt
 
 NDJSON_MEDIA_TYPE = "application/x-ndjson"
@@ -39,6 +40,10 @@ MAX_AUDITED_IDS = 1_000
 MAX_CANCELLATION_BYTES = 16 * 1024
 # The id may hold slashes and line breaks.
 _DOCUMENT_PATH = r"/v1/documents/{id:[\s\S]+}"
+
+
+class DocumentQuery(RequestBody, frozen=True):
+    id: str
 
 
 def _read_path_id(request: web.Request) -> str:
@@ -113,6 +118,15 @@ class DocumentRoutes:
                 self._get_document,
                 "Read a document of this site",
                 ("analyst", "loader"),
+                response_type=DocumentResponse,
+            ),
+            Route(
+                "GET",
+                "/v1/document",
+                self._get_document_by_query,
+                "Read a document whose id a browser removes from a path",
+                ("analyst", "loader"),
+                query_type=DocumentQuery,
                 response_type=DocumentResponse,
             ),
             create_listing_route(self._site),
@@ -197,7 +211,15 @@ class DocumentRoutes:
         return create_json_response(CancellationResponse(cancellation.idempotency_key))
 
     async def _get_document(self, request: web.Request) -> web.Response:
-        document_id = _read_path_id(request)
+        return await self._read_document(request, _read_path_id(request))
+
+    async def _get_document_by_query(self, request: web.Request) -> web.Response:
+        document_id = decode_query(request, DocumentQuery).id
+        check_id(document_id)
+        annotate_request(request, document_id=document_id)
+        return await self._read_document(request, document_id)
+
+    async def _read_document(self, request: web.Request, document_id: str) -> web.Response:
         shard = compute_shard(document_id, self._site.entry.shard_count)
         # A loader must find the lost deletes of a closed site in order to repeat them.
         get_request = GetRequest(shard, document_id, requires_open_site=get_token(request).role != "loader")
