@@ -68,13 +68,16 @@ One file per bug, with its cause, fix and test.
 - [A put with `if_exists` survived an overlapping case deletion](conditional-put-survives-case-deletion.md)
 - [The console changed metadata values](console-changes-metadata.md)
 - [The console dropped a slow bank early, and did not name the bank that a round waits for](console-drops-slow-bank.md)
+- [The console exported and continued another list than the one on the page](console-exports-other-documents.md)
 - [A failed withdrawal looked like a success](console-hides-failure-of-closed-dialog.md)
 - [An approval without a response stayed "pending"](console-hides-unconfirmed-approval.md)
 - [A holder's list was shown under the wrong model version](console-holder-list-names-wrong-version.md)
 - [The console joined pasted lines](console-joins-pasted-lines.md)
 - [A blocked search kept the previous answer](console-keeps-stale-answer.md)
+- [The console's access requests were duplicated, or ended without a message](console-request-pages-mislead.md)
 - [The console showed a previous user's search](console-shows-previous-user.md)
 - [Smaller faults of the console](console-small-faults.md)
+- [The console searched and watched other conditions than those typed](console-watch-has-other-condition.md)
 - [Content left its owner after a withdrawal](content-follows-withdrawal-during-audit-wait.md)
 - [A failover between unequal clocks cut over early, or stopped the rounds](coordinator-clock-offset.md)
 - [A coordinator's crash left the round's sample on the nodes](coordinator-crash-leaves-sample.md)
@@ -127,6 +130,7 @@ One file per bug, with its cause, fix and test.
 - [Sites send the coordinator more than model updates (open)](evaluation-sums-are-unmasked.md)
 - [Watch events never expired at a bank without a watch](events-outlive-retention.md)
 - [A retry with an expired key undid a delete](expired-key-undoes-delete.md)
+- [A CSV export put apostrophes into ordinary text](export-alters-cell-text.md)
 - [Reads beyond the limit failed other users' searches (partly open)](extra-reads-refuse-other-users.md)
 - [Extraction dropped or joined whatever it did not know](extraction-drops-unknown-content.md)
 - [A failed round or rollback took effect at a later takeover](failed-operation-takes-effect.md)
