@@ -6,7 +6,7 @@
 
 **Fix.** If the site holds private documents, the unflagged rows are compared with all private records that the input lacks (`loading/private_copies.py`). A new row is rejected if its text starts with
 such a record's first chunk, or if it is a file below a directory from which a private file has vanished. The second rule needs no similarity, so it covers a file that is renamed and edited.
-The listing gained `private_only`, so that the check does not transfer the ids of all shared records.
+The listing gained `private_only`, so that the check does not transfer the ids of all shared records. It is skipped under the policy's `default_private`, where it would read the whole site to protect nothing.
 
 **Rejected.**
 

@@ -55,7 +55,7 @@ def list_calls(class_name, tmp_path):
         **dict.fromkeys(("search_batch", "read_documents", "find_chunk_ids", "find_padded_ids"), (["a"],)),
         **dict.fromkeys(("list_case_documents", "delete_documents", "delete_cases"), (["a"],)),
         **dict.fromkeys(("derive_file_ids", "list_file_documents"), (["a"],)),
-        **dict.fromkeys(("count_private_documents", "list_documents"), ()),
+        **dict.fromkeys(("count_private_documents", "get_private_count", "list_documents"), ()),
         **dict.fromkeys(("put_documents", "put_training_pairs"), ([{"id": "a"}],)),
         **dict.fromkeys(("get_access_request", "review_access_request"), (request_id,)),
         **dict.fromkeys(("create_watch", "list_watches", "list_watch_events"), ()),

@@ -19,7 +19,7 @@ from tenbridge.protocol.chunk_ids import get_parent_id, get_record_id
 from tenbridge.protocol.document_limits import create_record
 from tenbridge.protocol.documents import CaseDocument
 from tenbridge.protocol.listing import ListedDocument
-from tenbridge.protocol.load_lookups import FileDocument
+from tenbridge.protocol.load_lookups import FileDocument, PrivateCountResponse
 from tenbridge.protocol.padding import remove_id_padding
 
 # As on a shard, every put has a new revision, also an unchanged one.
@@ -114,8 +114,8 @@ class MemorySite:
             if not each.is_chunk and (each.private or not private_only)
         ]
 
-    def count_private_documents(self):
-        return sum(each.private for each in self.documents.values())
+    def get_private_count(self):
+        return PrivateCountResponse(sum(each.private for each in self.documents.values()))
 
     def replace_pseudonym_key(self):
         self.pseudonym_key = secrets.token_bytes()

@@ -162,6 +162,21 @@ def test_reconciliation_deletes_only_the_rows_that_the_export_lacks(cluster, cli
         assert (summary["orphan_count"], summary["kept_file_count"]) == (len(SPECIAL_IDS), 1)
         assert len(list(client.iterate_documents())) == record_count
     assert sorted(each.id for each in client.iterate_documents(private_only=True)) == sorted(kept_ids)
+    assert run_json_command(*arguments, "--expect-rows", 3)["orphan_count"] == 0
+    listing.write_text(run_command("list", "--json", *options).stdout)
+    assert "--json" in run_command(*arguments, "--expect-rows", 3, expected_exit_code=2).stderr
+
+
+def test_copy_of_a_private_text_is_rejected_unless_the_policy_hides_it(cluster, client, load_csv):
+    client.put_document("old", "secret", private=True)
+    assert load_csv("id,text\nnew,secret\n", expected_exit_code=1)["rejected_count"] == 1
+    admin = cluster.create_client(role="admin")
+    admin.change_policy(default_private=True)
+    try:
+        load_csv("id,text\nnew,secret\n")
+    finally:
+        admin.change_policy(default_private=False)
+    assert client.get_document("new").private
 
 
 def test_rejected_private_row_hides_its_stored_record(client, load_csv):

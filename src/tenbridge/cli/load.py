@@ -174,6 +174,8 @@ def load_files(
             param_hint="--reconcile",
         )
     listed_ids = read_id_lines(reconcile) if reconcile else []
+    if listed_ids and listed_ids[0].startswith('{"id":'):
+        raise typer.BadParameter("expected the output of `list` without --json", param_hint="--reconcile")
     options = LoadOptions(
         input_format=input_format,
         encoding=encoding,

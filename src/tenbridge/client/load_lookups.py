@@ -49,5 +49,9 @@ def list_file_documents(session: Session, /, paths: Iterable[str]) -> Operation[
 
 def count_private_documents(session: Session, /) -> Operation[int]:
     """Return the number of the own site's private documents. Each chunk counts."""
-    call = create_write("GET", "/v1/private-count")
-    return (yield from session.fetch_json(call, PrivateCountResponse)).document_count
+    return (yield from get_private_count(session)).document_count
+
+
+def get_private_count(session: Session, /) -> Operation[PrivateCountResponse]:
+    """Return that number, and whether a new document without a flag is private."""
+    return session.fetch_json(create_write("GET", "/v1/private-count"), PrivateCountResponse)

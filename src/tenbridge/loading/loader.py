@@ -180,7 +180,7 @@ class Loader:
         for batch in find_orphans(self._client, self._inventory, listed_ids):
             if not self._options.dry_run:
                 self._client.delete_documents(batch.orphan_ids)
-            self.summary.orphan_count += len(batch.orphan_ids)
+            self.summary.orphan_count += batch.stored_count
             self.summary.kept_file_count += batch.file_count
             self._report_rejections(batch.rejections)
 

@@ -22,9 +22,10 @@ _DIGEST_SOURCE = re.compile(r"(case:)?[0-9a-f]{16}")
 
 @dataclass
 class OrphanBatch:
-    """`file_count` counts text files. They stay, because an export of rows says nothing about them."""
+    """`stored_count` counts the stored ones of `orphan_ids`. An export of rows deletes no text file."""
 
     orphan_ids: list[str] = field(default_factory=list)
+    stored_count: int = 0
     file_count: int = 0
     rejections: list[Rejection] = field(default_factory=list)
 
@@ -46,6 +47,7 @@ def find_orphans(client: Client, inventory: Inventory, listed_ids: Iterable[str]
                 )
                 batch.rejections.append(Rejection("--reconcile", 0, document.id, ConflictError.code, detail))
             elif not inventory.select_input_ids(list_row_ids(document)):
+                batch.stored_count += 1
                 continue
             ids.remove(document.id)
         batch.orphan_ids = sorted(ids)

@@ -78,8 +78,8 @@ class InputValidator:
         client, options = self._client, self._options
         inventory, numbered_rows = self._inventory, self._numbered_rows
         self._check_legacy_chunks(on_rejection)
-        if not options.training_pairs and client.count_private_documents():
-            self._check_unflagged_rows()
+        if not options.training_pairs and (private_count := client.get_private_count()).document_count:
+            self._check_unflagged_rows(is_default_private=private_count.default_private)
         rejected_rows = inventory.select_rows("error IS NOT NULL LIMIT 1")
         if rejected_rows and numbered_rows.overwriting_row:
             raise InvalidRequestError(
@@ -102,7 +102,7 @@ class InputValidator:
                 row.error_code, row.error = NotFoundError.code, f"document_id={row.id!r} names no document"
             self._inventory.update_rows(rows)
 
-    def _check_unflagged_rows(self) -> None:
+    def _check_unflagged_rows(self, *, is_default_private: bool) -> None:
         inventory, numbered_rows = self._inventory, self._numbered_rows
         if row := numbered_rows.unflagged_row:
             raise InvalidRequestError(
@@ -111,7 +111,7 @@ class InputValidator:
                 "or pass --default-flag true or false"
             )
         check_private_documents(self._client, inventory, self._options)
-        if self._options.default_flag is None:
+        if self._options.default_flag is None and not is_default_private:
             reject_private_copies(self._client, inventory)
 
     def _fetch_batch(self, rows: list[InputRow], id_widths: set[int]) -> tuple[IdSpellings, StoredRows]:

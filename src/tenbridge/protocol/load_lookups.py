@@ -7,6 +7,7 @@ from msgspec import Meta, Struct
 
 from tenbridge.limits import MAX_LOOKUP_IDS
 from tenbridge.protocol.api import RequestBody
+from tenbridge.protocol.feature_levels import gate_field
 from tenbridge.protocol.method import Caller, Method
 
 # The metadata field with a text file's path within the loaded directory.
@@ -50,7 +51,10 @@ class FileDocumentsResponse(Struct, frozen=True):
 
 
 class PrivateCountResponse(Struct, frozen=True):
+    """`default_private` is that of the policy."""
+
     document_count: int
+    default_private: Annotated[bool, gate_field(2, is_ignorable=True)] = False
 
 
 class FileListRequest(Struct, frozen=True):

@@ -17,6 +17,8 @@ from tenbridge.protocol.load_lookups import (
     FileListRequest,
     PrivateCountResponse,
 )
+from tenbridge.protocol.method import Empty
+from tenbridge.protocol.policy import READ_POLICY
 from tenbridge.transport.network import SiteClient
 from tenbridge.web.json import create_json_response, decode_json
 from tenbridge.web.routes import Route, annotate_request, read_body
@@ -98,4 +100,6 @@ class LoadLookupRoutes:
             self._site.call_leader(shard, COUNT_PRIVATE_DOCUMENTS, shard, LOOKUP_TIMEOUT_S)
             for shard in range(self._site.entry.shard_count)
         )
-        return create_json_response(PrivateCountResponse(sum(await asyncio.gather(*calls))))
+        document_count = sum(await asyncio.gather(*calls))
+        policy = await self._site.call_any(READ_POLICY, Empty(), LOOKUP_TIMEOUT_S, 0)
+        return create_json_response(PrivateCountResponse(document_count, policy.default_private))
