@@ -187,6 +187,7 @@ One file per bug, with its cause, fix and test.
 - [A deleted document was reported as kept](kept-document-is-deleted.md)
 - [A large audit block could not be exported](large-audit-block-is-not-exported.md)
 - [The term index of large documents was never saved](large-documents-term-index-not-saved.md)
+- [A case whose id was a large double survived its deletion](large-float-case-is-not-deleted.md)
 - [A failed operation takes effect after an unequal restore](late-bank-commits-failed-operation.md)
 - [A surviving gateway that started late kept a lost model](late-gateway-keeps-lost-model.md)
 - [A shard stays down after two disks were mounted late](late-mounted-disks-stop-shard.md)
