@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 
+from benchmarks.quality.simulation import open_model
 from tenbridge.cluster.launcher import Launcher
 from tenbridge.errors import ConflictError
 from tenbridge.protocol.feature_levels import SUPPORTED_LEVEL
@@ -228,3 +229,30 @@ print(config.__file__)
             arguments = [each.description.role, Path(each.kit_directory, "config.toml")]
             output = subprocess.check_output([sys.executable, "-c", script, *arguments], text=True)
             assert output.startswith(previous_release)
+
+
+def test_vocabulary_is_summed_with_sites_and_coordinators_of_both_releases(tmp_path, previous_release):
+    """The old sites must follow the size of the new coordinator's filter."""
+    cluster = create_cluster(tmp_path / "cluster")
+    options = "--sites 3 --shards 1 --replicas 1 --nodes-per-site 1 --set encoder_buckets=4096"
+    options += " --set first_round_document_count=0 --set vocabulary_member_count=3"
+    sites = [*SITES, "site-02"]
+    try:
+        with select_release(previous_release):
+            run_command("cluster", "up", "--directory", cluster.directory, *options.split())
+        for site in sites:
+            text = "cash okonkwo" if site in SITES else "cash"
+            put_texts(cluster, {str(index): text for index in range(20)}, site)
+        coordinator = cluster.create_coordinator_client()
+        for upgraded_name in ("site-00-node-0", "coordinator-0"):
+            restart_process(cluster, upgraded_name, None)
+            wait_until(lambda: all(cluster.create_client(site).get_status().healthy for site in sites))
+            info = coordinator.wait_for_round(coordinator.start_round(), 300)
+            assert (info.state, sorted(info.statistics_contributors)) == ("committed", sites)
+            lexical = open_model(coordinator.download_weights(info.model_version)).lexical
+            words = ["okonkwo", "nakamura", "cash"]
+            name_score, absent_score, common_score = lexical.score_texts([" ".join(words)], words)[0]
+            assert name_score == absent_score > common_score
+            coordinator.wait_for_version(info.model_version)
+    finally:
+        cluster.stop()
