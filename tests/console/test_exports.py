@@ -122,7 +122,7 @@ def test_file_names_missing_banks_and_notices(cluster, open_console):
         submit_query(page, "ACC161803398874")
         rows = export_rows(page, "Export all holders")[1]
         arguments = ("ACC161803398874", "--csv", "--timeout-ms", 30_000, "--directory", cluster.directory)
-        output = run_command("search", *arguments).stdout
+        output = run_command("search", *arguments, expected_exit_code=1).stdout
     finally:
         admin.change_policy(serve_foreign=True)
     assert [row["id"] for row in rows] == ["prefixed"]
