@@ -1,8 +1,13 @@
 """A spare takes over from a dead node without an operator."""
 
-import pytest
+from pathlib import Path
 
-from tenbridge.errors import ConflictError
+import pytest
+from msgspec.structs import replace
+
+from tenbridge.cluster.launcher import Launcher
+from tenbridge.cluster.rolling_restart import restart_site
+from tenbridge.errors import ConflictError, DeadlineExceededError
 from tenbridge.protocol.erasure import ErasureIncompleteError
 from tests.erasure.test_erasure import create_canary, find_files
 from tests.operations.support import SETTINGS, run_load
@@ -97,6 +102,18 @@ def test_repaired_site_gets_a_new_spare_and_is_restored_from_nothing(cluster, tm
     cluster.wait_until_healthy()
     assert wait_for_placement(admin, bool)[SPARE] == (0, 1)
     check_documents(cluster, list(TEXTS))
+
+
+def test_rolling_restart_fails_if_the_spare_stays_down(cluster):
+    site, access = Launcher(cluster.directory).load_layout().get_site(SITE), cluster.state.get_site(SITE)
+
+    def stop_spare(process):
+        if process.name == SPARE:
+            cluster.kill(SPARE)
+
+    site = replace(site, nodes=site.nodes[::-1])
+    with pytest.raises(DeadlineExceededError, match=f"{SPARE} does not answer"):
+        next(restart_site(site, access.tokens["admin"], Path(cluster.state.ca_file), stop_spare, 5))
 
 
 def test_spare_erases_the_dead_rows_of_its_copy_at_once(cluster):

@@ -11,12 +11,21 @@ from tenbridge.protocol.api import StatusResponse
 
 
 class ReadinessProbe:
-    """Asks each gateway until it has been ready once. With `awaits_moves`, no replica may be moving."""
+    """Asks each gateway until it has been ready once. With `awaits_moves`, no replica may be moving.
+
+    The site's node `required_node` must answer, also if it is a spare.
+    """
 
     def __init__(
-        self, tokens_by_url: Mapping[str, str], ca_file: Path, *, awaits_moves: bool = False
+        self,
+        tokens_by_url: Mapping[str, str],
+        ca_file: Path,
+        *,
+        awaits_moves: bool = False,
+        required_node: str = "",
     ) -> None:
         self._awaits_moves = awaits_moves
+        self._required_node = required_node
         self._tokens = dict(tokens_by_url)
         context = ssl.create_default_context(cafile=ca_file)
         self._http = httpx.Client(verify=context, timeout=5, trust_env=False)
@@ -46,6 +55,10 @@ class ReadinessProbe:
             return f"/v1/status is not the response of a gateway: {error}"
         if self._awaits_moves and status.placement and status.placement.is_moving:
             return "replicas are moving, which restarts nodes too"
+        if self._required_node and not any(
+            node.name == self._required_node and node.reachable for node in status.nodes
+        ):
+            return f"{self._required_node} does not answer"
         # Not `healthy`: another site's block or outage must not prevent this site's start or restart.
         if status.replicas_healthy and status.active_version is not None:
             return None

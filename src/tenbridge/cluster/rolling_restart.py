@@ -28,9 +28,11 @@ def restart_site(
 ) -> Iterator[str]:
     """Yield each process's name once it has recovered. `restart_process` returns after the old one exited."""
 
-    def wait_until_healthy(event: str) -> None:
+    def wait_until_healthy(event: str, required_node: str = "") -> None:
         tokens = {gateway.url: token for gateway in site.gateways}
-        with closing(ReadinessProbe(tokens, ca_file, awaits_moves=True)) as probe:
+        with closing(
+            ReadinessProbe(tokens, ca_file, awaits_moves=True, required_node=required_node)
+        ) as probe:
             poll_until(lambda: probe.find_blocker() is None, timeout_s, _POLL_INTERVAL_S)
             if (blocker := probe.find_blocker()) is not None:
                 raise DeadlineExceededError(
@@ -40,7 +42,9 @@ def restart_site(
     for process in site.processes:
         wait_until_healthy(f"before the restart of {process.name}")
         restart_process(process)
-        wait_until_healthy(f"after the restart of {process.name}")
+        wait_until_healthy(
+            f"after the restart of {process.name}", process.name if process in site.nodes else ""
+        )
         time.sleep(RECONNECTION_WAIT_S)
         yield process.name
 
