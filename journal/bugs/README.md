@@ -12,6 +12,7 @@ One file per bug, with its cause, fix and test.
 - [An amount matched the first group of a larger one](amount-matches-first-group.md)
 - [Terms missed equal amounts, and matched other ones](amount-spellings-differ.md)
 - [Searches and writes were answered before their audit record was durable](answered-request-lacks-audit-record.md)
+- [The API acknowledged a write that left chunks of release 0.1.0 shared](api-keeps-unmarked-chunks.md)
 - [An approval released text without an audit record](approval-without-audit-record.md)
 - [The asynchronous client failed queued calls, and any call in a second event loop](async-client-queue.md)
 - [`AsyncClient` raised `ssl.SSLError`](async-client-tls-error.md)
@@ -104,6 +105,7 @@ One file per bug, with its cause, fix and test.
 - [A second SIGTERM left the demo's processes running](demo-interrupted-twice.md)
 - [A deposed coordinator listed old versions](deposed-coordinator-lists-old-versions.md)
 - [Old versions of rows won in directories](directory-order-and-table-parts.md)
+- [`--discard-shard 0` silently omitted the backup's watches](discarded-shard-omits-watches.md)
 - [Disk and memory grew with every put, despite erasure (a remainder is open)](disk-grows-with-history.md)
 - [A dry run accepted training pairs without a document, and CSV stores a quoted CRLF as LF (partly open)](dry-run-accepts-pairs-without-documents.md)
 - [A restore misjudged the order of an earlier release's backup](earlier-backup-is-misordered.md)
@@ -337,12 +339,14 @@ One file per bug, with its cause, fix and test.
 - [A restore misjudged the order of a backup and a shard](rollback-reuses-log-indexes.md)
 - [A rolled-back shard reused the position that its gateway saw](rollback-reuses-position.md)
 - [A rollback activated a model above 1,024 dimensions](rollback-to-unservable-version.md)
+- [`rolling-restart` reported a dead spare as restarted](rolling-restart-ignores-dead-spare.md)
 - [A complete index showed as 0% built, and a waiting round named no bank](rollout-status-misleads.md)
 - [A round reset an upload's lexical weight](round-resets-uploaded-lexical-weight.md)
 - [One round unmasked the sums of four banks and of three](round-unmasks-two-sets.md)
 - [The move of a row overwrites a put](row-move-overwrites-put.md)
 - [Replacing a row is not atomic](row-replacement-not-atomic.md)
 - [A record with `source: "row"` survived the deletion of its case](row-source-survives-case-deletion.md)
+- [A running restore scattered the chunks of long records](running-restore-scatters-chunks.md)
 - [Five faults of the SDK's calls](sdk-small-faults.md)
 - [`search_batch` stayed at an isolated gateway](search-batch-does-not-fail-over.md)
 - [`search_batch` gave up at once on `overloaded`](search-batch-retries-without-backoff.md)

@@ -60,7 +60,8 @@ The copy changes no document, so none of the six losses above can recur. Its wor
 
 **Revocations** are final, so they are repeated without asking: the gateway's copy of the policy now holds them. That needs no feature level. The copy already kept later restrictions of the policy.
 
-**Cost.** COST_PLACEHOLDER
+**Cost.** A delete, a private put and a withdrawal wait for one more call. The median of 300 single deletes was 6.0, 7.4 and 6.4 ms with it, and 6.2, 5.6 and 6.0 ms without, alternately, on three nodes of a machine at a load of 27 on 32 cores.
+A refusal for 100,000 revived documents of 200,000 took 0.38 to 0.46 s. A backup without positions makes an id that was deleted and saved again before it count as revived.
 Each removed document takes 20 bytes for ever in its shard and on each gateway. A reopening after a loss hashes the live ids of each shard that has lost a removal. A gateway also reads the tokens' revision once a second.
 
 **Still open.** If every gateway loses its disk with the nodes, the remaining inputs equal those of a site that never had the delete, so no fix is possible. The copy is also empty before the finalisation and after a change of the shard count.

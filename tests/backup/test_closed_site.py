@@ -77,7 +77,7 @@ def test_restore_from_nothing_serves_no_member_content_or_token(replicated_clust
     request_id = requester.request_access(OWNER, "a-1", "reason").request_id
     revision = cluster.create_client(OWNER).get_document("a-1").revision
     cluster.create_client(OWNER, "approver").approve_access_request(request_id, revision, full_text=True)
-    kept, revoked = admin.create_token("kept", "analyst"), admin.create_token("revoked", "admin")
+    kept, revoked = admin.create_token("kept", "admin"), admin.create_token("revoked", "admin")
     admin.create_backup(tmp_path / "backup")
     admin.revoke_token("revoked")
 
@@ -88,19 +88,20 @@ def test_restore_from_nothing_serves_no_member_content_or_token(replicated_clust
     assert "tenbridge policy reopen" in output
     with pytest.raises(PermissionDeniedError):
         requester.get_access_request(request_id)
-    assert {token.state for token in admin.list_tokens()} == {"suspended"}
-    with open_client(cluster, revoked) as client, pytest.raises(AuthenticationError, match="suspended"):
-        client.change_policy(reopen=True)
+    wait_until(lambda: admin.list_tokens()[-1].state == "revoked")
+    assert {token.state for token in admin.list_tokens()[:-1]} == {"suspended"}
+    for token, state in ((kept, "suspended"), (revoked, "revoked")):
+        with open_client(cluster, token) as client, pytest.raises(AuthenticationError, match=state):
+            client.change_policy(reopen=True)
     with open_client(cluster, admin.create_token("new", "analyst")) as client:
         assert client.search("case file", timeout_ms=SEARCH_TIMEOUT_MS).hits == []
     assert admin.change_policy(serve_foreign=True).closed_reason is not None
-    admin.revoke_token("revoked")
 
     reopen_site(cluster)
     assert requester.get_access_request(request_id).content.text == "case file 1"
     assert [token.state for token in admin.list_tokens()[-3:]] == ["valid", "revoked", "valid"]
     with open_client(cluster, kept) as client:
-        assert client.get_document("a-1").text == "case file 1"
+        assert client.get_policy().closed_reason is None
 
 
 def test_replacement_closes_the_site_once_and_only_if_data_is_at_risk(replicated_cluster):

@@ -111,7 +111,7 @@ def test_repeated_write_deletes_the_legacy_chunk_that_a_loss_has_revived(cluster
         check_refused_writes(cluster, *row_ids)
         admin.accept_data_loss()
     elif recovery == "reopen":
-        admin.change_policy(reopen=True)
+        admin.change_policy(reopen=True, accept_revived=True)
     assert len(read_state(loader, all_ids)) == 3
     write_rows()
 

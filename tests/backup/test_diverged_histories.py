@@ -62,7 +62,7 @@ def test_backups_from_both_sides_of_a_loss_do_not_pass_for_each_other(cluster, t
         run_command("cluster", "restore", oldest, "--directory", cluster.directory)
     else:
         roll_back_node(cluster, stale_disk)
-    reopen_closed_site(cluster, "")
+    reopen_closed_site(cluster, "", accept_revived=True)
     # These puts pass the log index of the earlier backup.
     for _ in range(30):
         loader.put_document("later", "third")

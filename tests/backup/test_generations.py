@@ -35,11 +35,11 @@ def cluster(tmp_path):
         yield cluster
 
 
-def reopen_closed_site(cluster, expected_reason):
+def reopen_closed_site(cluster, expected_reason, accept_revived=False):
     admin = cluster.create_client(role="admin", read_retry_timeout_s=60)
     assert expected_reason in wait_until(lambda: admin.get_policy().closed_reason)
     cluster.wait_until_healthy("site-00")
-    admin.change_policy(reopen=True, send_terms=True)
+    admin.change_policy(reopen=True, send_terms=True, accept_revived=accept_revived)
 
 
 def replace_node(cluster, name, *options, expected_exit_code=0):
@@ -178,7 +178,7 @@ def test_rollback_of_every_disk_closes_the_site(cluster):
     for name, disk in old_disks.items():
         install_disk(cluster, name, disk)
     cluster.restart(*NODES)
-    reopen_closed_site(cluster, "shard 0 may have lost acknowledged writes")
+    reopen_closed_site(cluster, "shard 0 may have lost acknowledged writes", accept_revived=True)
 
 
 @pytest.mark.parametrize(("shard", "damage_log"), [(0, flip_bit), (1, os.truncate)])

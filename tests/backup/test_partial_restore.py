@@ -1,5 +1,7 @@
 """A restore yields whole records and all of the backup's state, or says what it lacks."""
 
+from functools import partial
+
 import pytest
 from msgspec.structs import replace
 
@@ -18,8 +20,8 @@ from tests.backup.test_running_restore import (
 )
 from tests.formats import content
 from tests.formats.support import extract_archive, start_stored_cluster
-from tests.process.support import create_cluster
-from tests.records.support import create_legacy_lines
+from tests.process.support import Gateway, create_cluster
+from tests.records.support import create_legacy_lines, list_chunk_ids
 from tests.support import wait_until
 from tests.support.commands import run_command
 from tests.watches.support import create_watch, list_events
@@ -128,3 +130,37 @@ def test_restore_before_the_finalisation_says_that_it_omits_the_watches(start_cl
     output = run_command("backup", "restore", *arguments, "--directory", cluster.directory).stdout
     assert "kept its own watches and events, and LACKS" in output
     assert [each.watch_id for each in analyst.list_watches()] == [watch.watch_id]
+
+
+def test_import_gives_each_record_consecutive_rows(cluster, tmp_path):
+    """The small entries would overtake the large ones."""
+    admin, loader = create_clients(cluster)
+    texts = {f"record-{index}": "word " * (400 if index % 2 else 1) for index in range(12)}
+    loader.put_documents({"id": key, "chunks": [text] * 300} for key, text in texts.items())
+    admin.create_backup(tmp_path / "backup")
+    empty_nodes(cluster, NODE)
+    admin.restore_backup(tmp_path / "backup")
+    for record_id in texts:
+        ids = list_chunk_ids(record_id, 300)
+        revisions = {each.id: each.revision for each in loader.read_documents(ids)}
+        assert [revisions[each] - revisions[record_id] for each in ids] == list(range(300))
+
+
+@pytest.mark.xfail(reason="a restored key has no effects", strict=True, raises=AssertionError)
+def test_retry_under_a_restored_key_deletes_the_legacy_chunks(cluster, tmp_path):
+    (admin, loader), path = create_clients(cluster), tmp_path / "backup"
+    loader.put_documents(create_legacy_lines("row", "text", 2))
+    admin.create_backup(tmp_path / "earlier")
+    delete_row = partial(Gateway(cluster).send, "DELETE", "/v1/documents/row", "loader", key="key")
+    assert delete_row().is_success
+    admin.create_backup(path)
+    with (tmp_path / "earlier").open("rb") as file:
+        earlier_page = next(page for page, _ in read_frames(file) if is_document_page(page))
+    # The chunk's shard was read before the delete, and the row's shard after it.
+    chunks = filter_documents(earlier_page, "row#2".__eq__).content
+    rewrite_pages(path, lambda page: replace(page, content=chunks) if is_document_page(page) else page)
+    empty_nodes(cluster, NODE)
+    admin.restore_backup(path)
+    assert loader.find_chunk_ids(["row"]) == ["row#2"]
+    assert delete_row().is_success
+    assert loader.find_chunk_ids(["row"]) == []

@@ -48,7 +48,7 @@ def test_stale_replica_gets_the_revocations_and_a_discarded_one_ends_its_access_
         wait_until(lambda: admin.get_status().replicas_healthy)
 
         admin.restore_backup(tmp_path / "backup", **{option: [0, 1]})
-        reopen_closed_site(cluster, "may have lost acknowledged writes")
+        reopen_closed_site(cluster, "may have lost acknowledged writes", option == "keep_shards")
         assert {each.name: each.state for each in admin.list_tokens()} == {
             "revoked": "revoked",
             "valid": "valid",

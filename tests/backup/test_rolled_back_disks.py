@@ -46,7 +46,7 @@ def test_rollback_closes_the_site_although_new_entries_pass_the_gateways_positio
         assert cluster.create_client(role="admin").get_policy().closed_reason is None
 
         cluster.restart(GATEWAY)
-        reopen_closed_site(cluster, "shard 0 may have lost acknowledged writes")
+        reopen_closed_site(cluster, "shard 0 may have lost acknowledged writes", accept_revived=True)
 
 
 def test_rollback_of_every_disk_closes_the_site_if_the_gateway_starts_last(start_cluster):

@@ -189,7 +189,8 @@ def test_stale_shard_is_refused_until_it_is_kept_or_discarded(cluster, tmp_path,
     loader.put_document("edited", "third")
     restore("--discard-shard", 0)
     assert read_texts(loader, "edited") == ["third"]
-    admin.change_policy(reopen=True)
+    # Without a position, nothing shows that the backup's "recreated" follows its delete.
+    admin.change_policy(reopen=True, accept_revived=not names_position)
     assert admin.create_backup(tmp_path / "next").pair_count == 1
     hits = cluster.create_client().search("first second third text", 20).hits
     assert {hit.id for hit in hits} == backup_state.keys()

@@ -79,6 +79,7 @@ def restore_backup(
         response = client.restore_backup(
             path, keep_shards=keep_shards or (), discard_shards=discard_shards or ()
         )
+        is_closed = client.get_policy().closed_reason is not None
     if as_json:
         print_json(response)
         return
@@ -95,6 +96,7 @@ def restore_backup(
     print_text("The policy now has the backup's restrictions too; check `tenbridge policy show`.")
     if response.restored_count:
         print_text("Named tokens and access requests were not imported.")
+    if is_closed:
         print_text(_REOPEN_INSTRUCTION)
 
 

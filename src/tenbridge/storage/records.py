@@ -2,14 +2,14 @@
 
 import hashlib
 import math
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 
 import msgspec
 
 from tenbridge.limits import MAX_RECORD_CHUNKS
 from tenbridge.protocol.chunk_ids import get_record_chunk_id, get_record_id
 from tenbridge.protocol.documents import decode_document
-from tenbridge.storage.chunk_links import add_record_rows, link_replaced_records
+from tenbridge.storage.chunk_links import add_record_rows, has_link, link_replaced_records
 from tenbridge.storage.commands import DeleteRecordsCommand, PutRecordsCommand
 from tenbridge.storage.document_store import DocumentStore
 
@@ -94,8 +94,13 @@ def is_covered_by_put(store: DocumentStore, command: PutRecordsCommand, first_ro
     return True
 
 
-def read_effects(store: DocumentStore, key_epoch: int, key: bytes) -> RecordEffects:
+def read_effects(
+    store: DocumentStore, key_epoch: int, key: bytes, ids: Sequence[bytes] = ()
+) -> RecordEffects:
+    """`ids` are the command's. A restored backup has only the key of its effects, so their links decide."""
     result, _ = store.read_result(key_epoch, _derive_effects_key(key)) or (None, 0)
+    if isinstance(result, str):
+        return RecordEffects([index for index, each in enumerate(ids) if has_link(store, each.decode())])
     return msgspec.convert(result, RecordEffects) if isinstance(result, list) else RecordEffects()
 
 

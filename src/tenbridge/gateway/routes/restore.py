@@ -3,6 +3,7 @@
 import asyncio
 import io
 from collections.abc import Awaitable, Callable
+from itertools import chain, groupby
 
 import msgspec
 from aiohttp import web
@@ -23,8 +24,15 @@ from tenbridge.gateway.writes.restore_plan import ShardActions, check_action_res
 from tenbridge.gateway.writes.writer import BULK_WRITE_TIMEOUT_S
 from tenbridge.protocol import backup
 from tenbridge.protocol.backup import Page, ShardEntries, SiteHeader
+from tenbridge.protocol.chunk_ids import get_record_id, is_chunk_id
 from tenbridge.protocol.data_loss import PolicyCopy
-from tenbridge.protocol.document_limits import check_id, check_metadata_size, check_stored_id, create_document
+from tenbridge.protocol.document_limits import (
+    check_id,
+    check_metadata_size,
+    check_stored_id,
+    create_document,
+    measure_document_bytes,
+)
 from tenbridge.protocol.documents import Document, StoredPair, compute_digest_shard, hash_document_id
 from tenbridge.protocol.feature_levels import require_supported_level
 from tenbridge.protocol.restore import (
@@ -196,9 +204,7 @@ class RestoreRoutes:
     async def _import_section(self, reference: BackupReference, content: ShardEntries) -> RestoreResponse:
         match content.section:
             case "documents":
-                restored_count = await self._import_entries(
-                    content, _parse_document, lambda chunk: ImportRequest(chunk.shard, reference, chunk.items)
-                )
+                restored_count = await self._import_documents(reference, content)
                 return RestoreResponse(restored_count, len(content.entries) - restored_count)
             case "pairs":
                 await self._import_entries(
@@ -246,36 +252,59 @@ class RestoreRoutes:
             request = ImportRequest(0, reference, watch_entries=entries[start : start + KEYS_PER_ENTRY])
             await self._site.call_leader(0, IMPORT_ENTRIES, request, BULK_WRITE_TIMEOUT_S)
 
+    async def _import_documents(self, reference: BackupReference, content: ShardEntries) -> int:
+        """Return the number of saved documents. Searches expect a record's chunks in consecutive rows.
+
+        Entries commit in any order, so none cuts a record. A frame can, so its ends are sent on their own.
+        """
+        restored_counts = []
+
+        async def send_chunk(chunk: Chunk[list[Document]]) -> None:
+            request = ImportRequest(chunk.shard, reference, list(chain.from_iterable(chunk.items)))
+            restored_counts.append(
+                await self._site.call_leader(chunk.shard, IMPORT_ENTRIES, request, BULK_WRITE_TIMEOUT_S)
+            )
+
+        records = await asyncio.to_thread(_parse_records, content)
+        shard_count = self._site.entry.shard_count
+        start = int(bool(records) and is_chunk_id(records[0][0].id))
+        stop = len(records) - int(len(records) > start and bool(records[-1][0].chunk_count))
+        for part in (records[:start], records[start:stop], records[stop:]):
+            async with WritePipeline(
+                shard_count, send_chunk, MAX_CHUNKS_IN_FLIGHT, get_weight=len
+            ) as pipeline:
+                for position, chunks in enumerate(part, 1):
+                    pipeline.add_item(
+                        position, chunks[0].id, chunks, sum(map(measure_document_bytes, chunks))
+                    )
+                    if position % SLICE_LINES == 0:
+                        await pipeline.send_full_chunks()
+        return sum(restored_counts)
+
     async def _import_entries(
         self,
         content: ShardEntries,
         parse_entry: Callable[[bytes, bytes], tuple[str, ItemT]],
         create_request: Callable[[Chunk[ItemT]], ImportRequest],
-    ) -> int:
-        """Return the number of saved documents. Entries are routed by id, for any shard count."""
-        restored_counts, slice_bytes = [], 0
+    ) -> None:
+        """Entries are routed by id, for any shard count."""
+        slice_bytes = 0
 
         async def send_chunk(chunk: Chunk[ItemT]) -> None:
-            request = create_request(chunk)
-            restored_counts.append(
-                await self._site.call_leader(chunk.shard, IMPORT_ENTRIES, request, BULK_WRITE_TIMEOUT_S)
+            await self._site.call_leader(
+                chunk.shard, IMPORT_ENTRIES, create_request(chunk), BULK_WRITE_TIMEOUT_S
             )
 
         shard_count = self._site.entry.shard_count
         async with WritePipeline(shard_count, send_chunk, MAX_CHUNKS_IN_FLIGHT) as pipeline:
             for position, (key, value) in enumerate(content.entries, 1):
-                try:
-                    document_id, item = parse_entry(key, value)
-                except (ValueError, RecursionError) as error:
-                    detail = f"entry={position} of section={content.section} is invalid"
-                    raise InvalidRequestError(detail) from error
+                document_id, item = _parse_entry(content, position, parse_entry)
                 shard = compute_digest_shard(item, shard_count) if isinstance(item, bytes) else None
                 pipeline.add_item(position, document_id, item, len(key) + len(value), shard)
                 slice_bytes += len(value)
                 if slice_bytes >= SLICE_BYTES or position % SLICE_LINES == 0:
                     slice_bytes = 0
                     await pipeline.send_full_chunks()
-        return sum(restored_counts)
 
 
 async def _read_restore_request(request: web.Request) -> RestoreRequest:
@@ -297,13 +326,26 @@ def _create_shard_request(request: RestoreRequest, shard: int) -> RecoveryReques
     return RecoveryRequest(shard, BackupReference(request.backup_id, request.last_entries.get(shard)))
 
 
-def _parse_document(key: bytes, value: bytes) -> tuple[str, Document]:
+def _parse_entry(content: ShardEntries, position: int, parse: Callable[[bytes, bytes], ItemT]) -> ItemT:
+    try:
+        return parse(*content.entries[position - 1])
+    except (ValueError, RecursionError) as error:
+        raise InvalidRequestError(f"entry={position} of section={content.section} is invalid") from error
+
+
+def _parse_records(content: ShardEntries) -> list[list[Document]]:
+    """Group the consecutive chunks of each record. Blocks."""
+    documents = (_parse_entry(content, index + 1, _parse_document) for index in range(len(content.entries)))
+    return [list(chunks) for _, chunks in groupby(documents, lambda each: get_record_id(each.id))]
+
+
+def _parse_document(key: bytes, value: bytes) -> Document:
     """The document is checked against the limits of a put, and is imported unchanged."""
     document = msgspec.msgpack.decode(value, type=Document)
     check_metadata_size(document.metadata)
     create_document(document.id, document.text, decode_json(document.metadata, dict), document.private)
     check_stored_id(document)
-    return document.id, document
+    return document
 
 
 def _parse_policy(value: bytes) -> PolicyCopy:

@@ -1,0 +1,163 @@
+"""A site stays closed while a loss has undone a delete, a private flag or a withdrawal."""
+
+import sqlite3
+from contextlib import closing, suppress
+
+import pytest
+
+from tenbridge.client import Client
+from tenbridge.errors import AuthenticationError, ConflictError
+from tests.backup.test_generations import GATEWAY, copy_disk
+from tests.backup.test_running_restore import (
+    NODE,
+    SETTINGS,
+    SINGLE_NODE,
+    create_clients,
+    empty_nodes,
+    put_all,
+    read_state,
+    roll_back_node,
+)
+from tests.process.support import create_cluster, get_data_directory
+from tests.support import wait_until
+from tests.support.commands import run_command
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with create_cluster(tmp_path / "cluster", shards=2, **SINGLE_NODE) as cluster:
+        yield cluster
+
+
+def restore_from_nothing(cluster, path):
+    cluster.wipe(NODE)
+    run_command("cluster", "restore", path, "--directory", cluster.directory)
+    cluster.wait_until_healthy("site-00")
+
+
+def list_revived_items(admin):
+    with pytest.raises(ConflictError, match="--accept-revived") as refusal:
+        admin.change_policy(reopen=True)
+    assert admin.get_policy().closed_reason
+    items = refusal.value.fields["revived"]
+    assert refusal.value.fields["revived_count"] == len(items)
+    return {each["id"]: each["kind"] for each in items}
+
+
+def count_saved_removals(cluster, name=GATEWAY):
+    for path in get_data_directory(cluster, name).glob("removals-*.sqlite"):
+        with (
+            suppress(sqlite3.DatabaseError),
+            closing(sqlite3.connect(f"file:{path}?mode=ro", uri=True)) as connection,
+        ):
+            return connection.execute("SELECT count(*) FROM removals").fetchone()[0]
+    return 0
+
+
+@pytest.mark.parametrize("loss", ["from_nothing", "import", "discard", "rollback"])
+def test_site_reopens_only_after_the_lost_removals_are_repeated(cluster, tmp_path, loss):
+    (admin, loader), path = create_clients(cluster), tmp_path / "backup"
+    put_all(loader, ["deleted", "hidden", "replaced", "recreated", "shared-again", "kept"], "old")
+    put_all(loader, ["member"], "old", metadata={"case_id": "A"})
+    loader.put_documents([{"id": "shortened", "chunks": ["old", "old"]}])
+    # The backup holds these removals, and the puts that followed them.
+    loader.delete_document("recreated")
+    put_all(loader, ["shared-again"], "old", private=True)
+    put_all(loader, ["recreated", "shared-again"], "old", private=False)
+    admin.create_backup(path)
+    stale_disk = copy_disk(cluster, NODE) if loss == "rollback" else None
+    cluster.start()
+
+    def repeat_writes():
+        loader.put_document("shortened", "new")
+        loader.delete_documents(["replaced", "absent"])
+        put_all(loader, ["replaced", "later"], "new")
+        loader.delete_document("later")
+        loader.delete_cases(["A"])
+        loader.put_document("hidden", "old", private=True)
+        loader.delete_document("deleted")
+
+    repeat_writes()
+    ids = ["deleted", "hidden", "replaced", "recreated", "shared-again", "member", "shortened#chunk=2"]
+    expected_state = read_state(loader, ids)
+    if loss == "from_nothing":
+        restore_from_nothing(cluster, path)
+    elif loss == "rollback":
+        roll_back_node(cluster, stale_disk)
+        admin.accept_data_loss()
+    else:
+        if loss == "discard":
+            admin.create_backup(tmp_path / "newer")
+        empty_nodes(cluster, NODE)
+        if loss == "discard":
+            admin.restore_backup(tmp_path / "newer")
+            loader.delete_document("kept")
+        admin.restore_backup(path, discard_shards=[0, 1])
+    deleted_ids = ["deleted", "replaced", "member", "shortened", *(["kept"] if loss == "discard" else [])]
+    assert list_revived_items(admin) == dict.fromkeys(deleted_ids, "deleted") | {"hidden": "private"}
+    repeat_writes()
+    loader.put_document("kept", "new")
+    admin.change_policy(reopen=True)
+    assert read_state(loader, ids) == expected_state
+
+
+def test_accepted_items_are_served_and_not_reported_again(cluster, tmp_path):
+    admin, loader = create_clients(cluster)
+    loader.put_document("mistake", "text")
+    admin.create_backup(tmp_path / "backup")
+    loader.delete_document("mistake")
+    wait_until(lambda: count_saved_removals(cluster))
+    cluster.kill(GATEWAY, NODE)
+    cluster.restart(GATEWAY)
+    restore_from_nothing(cluster, tmp_path / "backup")
+    reopening = ("policy", "reopen", "--directory", cluster.directory)
+    assert "kind=deleted id='mistake'" in run_command(*reopening, expected_exit_code=1).stderr
+    run_command(*reopening, "--accept-revived")
+    assert cluster.create_client().get_document("mistake").text == "text"
+    restore_from_nothing(cluster, tmp_path / "backup")
+    run_command(*reopening)
+
+
+def test_gateway_replaces_a_damaged_copy_and_learns_the_removals_of_another(start_cluster, tmp_path):
+    cluster = start_cluster(settings=SETTINGS, shards=1, gateways_per_site=2, **SINGLE_NODE)
+    (admin, loader), other_gateway = create_clients(cluster), "site-00-gateway-1"
+    loader.put_document("deleted", "text")
+    admin.create_backup(tmp_path / "backup")
+    cluster.kill(other_gateway)
+    loader.delete_document("deleted")
+    directory = get_data_directory(cluster, other_gateway)
+    for path in directory.glob("removals-*"):
+        path.unlink()
+    (directory / "removals-1.sqlite").write_bytes(b"damaged" * 1_000)
+    cluster.restart(other_gateway)
+    wait_until(lambda: "replacing the corrupt file" in cluster.read_log(other_gateway))
+    wait_until(lambda: count_saved_removals(cluster, other_gateway))
+    cluster.kill(GATEWAY)
+    restore_from_nothing(cluster, tmp_path / "backup")
+    assert list_revived_items(admin) == {"deleted": "deleted"}
+
+
+def test_restore_keeps_later_withdrawals_revocations_and_restrictions(start_cluster, tmp_path):
+    cluster = start_cluster(settings=SETTINGS, shards=1, **SINGLE_NODE | {"sites": 2})
+    (admin, loader), approver = create_clients(cluster), cluster.create_client(role="approver")
+    loader.put_document("report", "text", {"desk": "fraud"})
+    request_id = cluster.create_client("site-01").request_access("site-00", "report", "reason").request_id
+    approver.approve_access_request(
+        request_id, approver.review_access_request(request_id).document.revision, full_text=True
+    )
+    secret = admin.create_token("leaver", "loader").secret
+    admin.create_backup(tmp_path / "backup")
+    admin.change_policy(default_private=True, share_filters={"*": {"desk": "fraud"}})
+    admin.revoke_token("leaver")
+    approver.decline_access_request(request_id)
+    restore_from_nothing(cluster, tmp_path / "backup")
+
+    assert list_revived_items(admin) == {request_id: "withdrawn"}
+    approver.decline_access_request(request_id)
+    policy = admin.change_policy(reopen=True)
+    assert (policy.default_private, policy.share_filters) == (True, {"*": {"desk": "fraud"}})
+    with (
+        Client(cluster.state.get_site("site-00").gateway_urls, secret, cluster.state.ca_file) as client,
+        pytest.raises(AuthenticationError, match="revoked"),
+    ):
+        client.read_documents(["report"])
