@@ -20,3 +20,6 @@ but one dead shard would then stop the client's deletes in all others. A deadlin
 **Limit.** A killed process cancels nothing, unless it records its calls through `wrap_call`, as the commands do.
 
 **Tests.** `tests/client/test_abandoned_writes.py`, `test_write_that_was_abandoned_before_its_arrival_is_not_started` in `tests/web/test_half_close.py`, and `tests/loading/test_site_requests.py`.
+
+**Two gaps in the first fix,** found by a tester. The client skipped a line with a byte order mark when it listed a write's records; now any line that it cannot read conflicts with every write.
+It also gave up a cancellation at the first gateway of 0.2.0, which refuses that of a single record; now it tries every URL. If all of them run 0.2.0, it only logs a warning.

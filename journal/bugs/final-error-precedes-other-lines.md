@@ -16,3 +16,6 @@ They now wait like document writes (`commit_request`).
 **Cost.** Such a 409 takes one more barrier, and needs every shard. A request of one entry, such as a single conditional line, is unchanged.
 
 **Tests.** `tests/gateway/test_final_errors.py`.
+
+**The same mistake in a later change,** found by a tester. The 409 for the deletion of a file's path depends on the site's state, and neither used up nor consulted the key. It now cancels the request first,
+and is skipped if an earlier attempt has reached the path's shard. The test is `test_refusal_of_a_file_path_agrees_with_the_other_attempts` in `tests/records/test_write_outcomes.py`.

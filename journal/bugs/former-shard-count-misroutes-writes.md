@@ -10,3 +10,6 @@ Exiting covers every route, and a service manager restarts it with the edited en
 **Cost.** One checksum per written id at the leader.
 
 **Tests.** `tests/process/test_shard_count.py`.
+
+**A gap in the first fix,** found by a tester. In the second before it stopped, a resumed gateway returned half of a listing as complete. Listings and lookups now wait, like writes,
+for the gateway's position report, which a node refuses under another count. That gateway's searches can still lack shards during that second.

@@ -41,6 +41,9 @@ def test_gateway_with_another_shard_count_serves_no_backup(start_cluster, tmp_pa
     nodes = (replace(entry.nodes[0], shards=(0, 1)),)
     entry_file.write_bytes(encode_config(replace(entry, shard_count=2, nodes=nodes)))
     cluster.restart(NODE)
+    loader = cluster.create_client(role="loader", read_retry_timeout_s=0, write_retry_timeout_s=0)
+    with pytest.raises(TenbridgeError):
+        loader.read_documents(["a"])
     with pytest.raises(TenbridgeError):
         cluster.create_client(role="admin", read_retry_timeout_s=0).create_backup(tmp_path / "backup")
     wait_until(lambda: GATEWAY not in cluster.list_running())

@@ -121,3 +121,19 @@ def test_write_of_a_cancelled_task_is_cancelled(start_server, credentials, write
 
     asyncio.run(run())
     assert server.cancelled_keys == [get_key(server.requests[0])]
+
+
+@pytest.mark.parametrize("line", [b'\xef\xbb\xbf{"id": "a", "text": "text"}', b'{"id": "a", "ids": 1}'])
+def test_line_of_any_form_conflicts_with_a_write_of_its_id(line):
+    writes = abandoned_writes.AbandonedWrites()
+    write = writes.add_write("key", "/v1/documents", line + b"\n")
+    assert writes.list_conflicting_writes("/v1/documents/a", b"") == [write]
+
+
+@pytest.mark.usefixtures("keep_url_order")
+def test_cancellation_passes_a_gateway_that_does_not_support_it(start_server, create_client):
+    former, upgraded = start_server(TIMEOUT, (400, {"code": "invalid_request"})), start_server(TIMEOUT)
+    former.cancelled_keys = None
+    with pytest.raises(UnavailableError):
+        create_client(former, upgraded, **NO_RETRIES).put_document("a", "text")
+    assert upgraded.cancelled_keys == [get_key(former.requests[0])]

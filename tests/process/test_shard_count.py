@@ -3,12 +3,14 @@
 import asyncio
 from contextlib import suppress
 from pathlib import Path
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 from msgspec.structs import replace
 
 from tenbridge.config import GatewayConfig, SiteEntry, encode_config, load_config
-from tenbridge.errors import ConfigurationError, TenbridgeError
+from tenbridge.errors import ConfigurationError, TenbridgeError, UnavailableError
+from tenbridge.node.documents.lookups import register_lookup
 from tenbridge.protocol import documents
 from tenbridge.protocol.write_keys import WriteOrigin
 from tests.process.support import create_cluster, create_network
@@ -48,6 +50,16 @@ def test_node_refuses_the_ids_of_another_shard(cluster):
             network.close()
 
     asyncio.run(send_calls())
+
+
+def test_node_serves_no_lookup_before_the_gateway_has_reported():
+    network, replica, handler = Mock(), Mock(), AsyncMock()
+    replica.require_witnessed_entries.side_effect = UnavailableError("no report")
+    register_lookup(network, Mock(get_replica={1: replica}.get), documents.READ_DOCUMENTS, handler)
+    for request in (documents.LookupRequest(1, ["a"]), 1):
+        with pytest.raises(UnavailableError):
+            asyncio.run(network.register.call_args.args[1](Mock(), request))
+    handler.assert_not_called()
 
 
 def test_gateway_with_another_shard_count_stops(cluster):

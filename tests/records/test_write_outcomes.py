@@ -18,6 +18,7 @@ from tenbridge.gateway.writes.legacy_chunks import LegacyChunkCleanup
 from tenbridge.protocol.api import CancellationRequest
 from tests.process.support import create_network
 from tests.records.support import create_legacy_lines
+from tests.support.commands import run_command
 from tests.support.documents import read_texts
 
 
@@ -148,3 +149,18 @@ def test_cancelled_write_deletes_no_legacy_chunk(cluster, loader):
 
     asyncio.run(delete_chunks())
     assert read_texts(loader, "outcome/7#2") == ["later part1"]
+
+
+def test_refusal_of_a_file_path_agrees_with_the_other_attempts(cluster, loader, tmp_path):
+    (tmp_path / "outcome.txt").write_text("a loaded file")
+    run_command("load", tmp_path / "outcome.txt", "--directory", cluster.directory)
+    (file,) = loader.list_file_documents(["outcome.txt"])
+    send_deletion = partial(
+        send_write, cluster, "POST", "/v1/deletions", b'{"ids":["outcome.txt","outcome/8"]}'
+    )
+    loader.put_document("outcome.txt", "a record whose id is that path")
+    assert [send_deletion(key) for key in (b"applied", b"applied", b"refused")] == [200, 200, 409]
+    loader.delete_document(file.id)
+    loader.put_document("outcome/8", "later")
+    assert send_deletion(b"refused") == 409
+    assert read_texts(loader, "outcome/8") == ["later"]

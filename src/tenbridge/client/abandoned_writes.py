@@ -1,7 +1,7 @@
 """The writes that a client has stopped repeating while an attempt may still be applied."""
 
+import codecs
 import hashlib
-from contextlib import suppress
 from dataclasses import dataclass
 from urllib.parse import unquote
 
@@ -39,12 +39,14 @@ def _list_record_ids(path: str, body: bytes) -> set[str] | None:
     if path.startswith(DOCUMENT_PATH_PREFIX):
         ids.append(unquote(path.removeprefix(DOCUMENT_PATH_PREFIX)))
     else:
-        for line in body.split(b"\n"):
-            # The gateway rejects such a line.
-            with suppress(ValueError, RecursionError):
-                if (targets := _decode_targets(line)).case_ids:
-                    return None
-                ids += [targets.id, targets.document_id, *(targets.ids or ())]
+        for line in filter(bytes.strip, body.removeprefix(codecs.BOM_UTF8).split(b"\n")):
+            try:
+                targets = _decode_targets(line)
+            except (ValueError, RecursionError):
+                return None
+            if targets.case_ids:
+                return None
+            ids += [targets.id, targets.document_id, *(targets.ids or ())]
     record_ids = {get_record_id(each) for each in ids if each}
     # The write of a record also deletes its legacy chunks.
     return record_ids | set(filter(None, map(get_parent_id, record_ids)))

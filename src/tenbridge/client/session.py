@@ -47,6 +47,7 @@ _INITIAL_BACKOFF_S = 0.1
 _MAX_BACKOFF_S = 2.0
 _RETRY_WARNING_DELAY_S = 5.0
 _WRITE_BYTES = 64 * 1024
+_CANCELLATION_PATH = "/v1/cancellations"
 # A driver sets this extension of a request that it has sent again without a response to the first.
 RESENT_EXTENSION = "is_resent"
 
@@ -199,7 +200,7 @@ class Session:
             return (yield from self._retry_call(call, bytes))
 
     def cancel_write(self, cancellation: CancellationRequest, *, is_retried: bool = True) -> Operation[None]:
-        call = create_write("POST", "/v1/cancellations", msgspec.json.encode(cancellation))
+        call = create_write("POST", _CANCELLATION_PATH, msgspec.json.encode(cancellation))
         call.is_retried, key = is_retried, cancellation.idempotency_key
         yield from self.fetch_json(call, CancellationResponse, lambda response: response.cancelled_key == key)
 
@@ -218,7 +219,7 @@ class Session:
             try:
                 yield from self._cancel_abandoned_write(write, is_retried=True)
             except InvalidRequestError as error:
-                # A gateway of release 0.2.0 cannot cancel the write of a single record.
+                # Every gateway has release 0.2.0.
                 self._abandoned_writes.remove_write(write)
                 _warn_of_write(write, error)
         try:
@@ -258,7 +259,9 @@ class Session:
                     return result
             for offset, attempt in enumerate(attempts):
                 result = results[offset] if offset in results else (yield from attempt)
-                if isinstance(result, TenbridgeError) and _allows_failover(result):
+                if isinstance(result, TenbridgeError) and (
+                    _allows_failover(result) or _lacks_support(call, result)
+                ):
                     errors[indexes[offset]] = result
                     waits_s[indexes[offset]] = result.fields.get("retry_after_s", 0)
                     continue
@@ -316,6 +319,11 @@ class Session:
         if isinstance(response, TenbridgeError):
             return response
         return decode_response(response, decode)
+
+
+def _lacks_support(call: Call, error: TenbridgeError) -> bool:
+    """A gateway of release 0.2.0 cannot cancel the write of a single record, but the site's next one may."""
+    return call.path == _CANCELLATION_PATH and isinstance(error, InvalidRequestError)
 
 
 def _select_error(errors: list[TenbridgeError]) -> TenbridgeError:

@@ -13,7 +13,6 @@ from tenbridge.gateway.routes.id_lists import parse_deletion
 from tenbridge.gateway.routes.listing import create_listing_route
 from tenbridge.gateway.routes.lookups import LookupRoutes
 from tenbridge.gateway.writes.bodies import Budget, WriteAdmission, WriteRequest, normalize_document_path
-from tenbridge.gateway.writes.file_paths import refuse_file_paths
 from tenbridge.gateway.writes.writer import DocumentWriter
 from tenbridge.protocol.api import (
     BulkResponse,
@@ -176,7 +175,7 @@ class DocumentRoutes:
 
     async def _delete_document(self, request: web.Request, write: WriteRequest) -> DeletionResponse:
         check_record_id(record_id := _read_path_id(request))
-        await refuse_file_paths(self._site, [record_id])
+        await self._writer.refuse_file_paths(write, [record_id])
         await self._writer.delete_documents(write, [record_id])
         return DeletionResponse(1)
 
@@ -194,7 +193,7 @@ class DocumentRoutes:
         if deletion.except_ids.id_count:
             except_ids = list(islice(deletion.except_ids, MAX_AUDITED_IDS))
             annotate_request(request, except_id_count=deletion.except_ids.id_count, except_ids=except_ids)
-        await refuse_file_paths(self._site, deletion.ids)
+        await self._writer.refuse_file_paths(write, deletion.ids)
         await record_write_attempt(request)
         await self._writer.delete_documents(write, deletion.ids)
         document_count = 0

@@ -1,11 +1,10 @@
-"""Refuses the deletion of a loaded file's path, which would succeed like that of any unknown id."""
+"""Finds the deletion of a loaded file's path, which would succeed like that of any unknown id."""
 
 import asyncio
 from collections import defaultdict
 from collections.abc import Iterable
 from itertools import islice
 
-from tenbridge.errors import ConflictError
 from tenbridge.limits import MAX_LOOKUP_IDS
 from tenbridge.protocol.documents import READ_DOCUMENTS, LookupRequest, compute_shard
 from tenbridge.protocol.load_lookups import FILE_SUFFIXES, LIST_FILE_DOCUMENTS, FileDocument, FileListRequest
@@ -14,8 +13,11 @@ from tenbridge.transport.network import SiteClient
 LOOKUP_TIMEOUT_S = 10.0
 
 
-async def refuse_file_paths(site: SiteClient, ids: Iterable[str]) -> None:
-    """`ids` must be iterable twice. Only an absent id with the suffix of a text file needs every shard."""
+async def find_omitted_file(site: SiteClient, ids: Iterable[str]) -> tuple[str, str] | None:
+    """Return the id and the path of a file whose path is an absent one of `ids`, and whose id is not in them.
+
+    `ids` must be iterable twice. Only an absent id with the suffix of a text file needs every shard.
+    """
     remaining_ids = iter(ids)
     files: dict[str, str] = {}
     while batch := list(islice(remaining_ids, MAX_LOOKUP_IDS)):
@@ -32,11 +34,7 @@ async def refuse_file_paths(site: SiteClient, ids: Iterable[str]) -> None:
         for each in batch:
             files.pop(each, None)
         await asyncio.sleep(0)
-    for file_id, path in files.items():
-        raise ConflictError(
-            f"id={path!r} names no document, but is the source_path of the file id={file_id!r}; "
-            "nothing is deleted, so pass that id, or omit the path"
-        )
+    return next(iter(files.items()), None)
 
 
 async def _list_absent_ids(site: SiteClient, shard: int, ids: list[str]) -> set[str]:

@@ -3,6 +3,7 @@
 import codecs
 import hashlib
 import io
+import secrets
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from contextlib import asynccontextmanager, suppress
 from functools import partial
@@ -29,6 +30,7 @@ from tenbridge.gateway.parsing import (
 from tenbridge.gateway.removal_witness import RemovalCopier
 from tenbridge.gateway.writes.bodies import WriteRequest, list_cancelled_writes
 from tenbridge.gateway.writes.calls import commit_request
+from tenbridge.gateway.writes.file_paths import find_omitted_file
 from tenbridge.gateway.writes.legacy_chunks import LegacyChunkCleanup, find_marked_chunk_ids
 from tenbridge.gateway.writes.pipeline import Chunk, ItemT, WritePipeline, gather_calls, is_final_error
 from tenbridge.limits import (
@@ -54,6 +56,7 @@ from tenbridge.protocol.documents import (
 from tenbridge.protocol.write_keys import (
     CANCELLATION_NUMBER,
     CASE_CHUNK_NUMBER,
+    KEY_BYTES,
     MAX_CHUNKS_IN_FLIGHT,
     MAX_DELETE_CHUNKS_IN_FLIGHT,
 )
@@ -150,6 +153,25 @@ class DocumentWriter:
 
         cleanup = self._create_cleanup(write)
         return await self._load_lines(write, cleanup, parse_pair_line, send_chunk, MAX_ENTRY_ITEMS)
+
+    async def refuse_file_paths(self, write: WriteRequest, ids: Iterable[str]) -> None:
+        """The result depends on the site's state, so it must agree with the other attempts of `write`."""
+        if (file := await find_omitted_file(self._site, ids)) is None:
+            return
+        file_id, path = file
+        shard = compute_shard(path, self._shard_count)
+        # A shard refuses an empty deletion if its cancellation key is applied, so this one tests that key.
+        probe = DeleteRequest(shard, secrets.token_bytes(KEY_BYTES), [], write.derive_key(shard, 0))
+        try:
+            await commit_request(self._site, shard, DELETE_DOCUMENTS, probe, self._delete_timeout_s)
+        except ConflictError:
+            # An earlier attempt has passed this check, and may have deleted a record with the id `path`.
+            return
+        await self._cancel_entries(write, [CASE_CHUNK_NUMBER])
+        raise ConflictError(
+            f"id={path!r} names no document, but is the source_path of the file id={file_id!r}; "
+            "nothing is deleted, so pass that id, or omit the path"
+        )
 
     async def delete_documents(self, write: WriteRequest, ids: Iterable[str]) -> None:
         cleanup = self._create_cleanup(write)

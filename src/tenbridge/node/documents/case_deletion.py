@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 
 from tenbridge.errors import OverloadedError, VersionNotReadyError
 from tenbridge.limits import MAX_ENTRY_ITEMS
+from tenbridge.node.documents.lookups import register_lookup
 from tenbridge.node.state.rollout import SiteControl
 from tenbridge.node.state.shards import LocalShards, ShardReplica
 from tenbridge.node.state.write_keys import (
@@ -54,7 +55,7 @@ class CaseDeletionService:
         self._control = control
         self._shards = shards
         network.register(DELETE_CASES, self._delete_cases)
-        network.register(LIST_CASE_DOCUMENTS, self._list_documents)
+        register_lookup(network, shards, LIST_CASE_DOCUMENTS, self._list_documents)
 
     async def _list_documents(self, caller: Identity, request: CaseListRequest) -> CaseListReply:
         replica = self._shards.get_replica(request.shard)

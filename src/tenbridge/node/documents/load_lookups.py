@@ -10,6 +10,7 @@ import msgspec
 from tenbridge.errors import OverloadedError
 from tenbridge.node.documents.legacy_flags import list_legacy_flags
 from tenbridge.node.documents.listing import list_records
+from tenbridge.node.documents.lookups import register_lookup
 from tenbridge.node.state.shards import LocalShards
 from tenbridge.protocol.legacy_flags import LIST_LEGACY_FLAGS
 from tenbridge.protocol.listing import LIST_RECORDS
@@ -34,10 +35,10 @@ MAX_PAGE_ROWS = 1_024
 class LoadLookupService:
     def __init__(self, network: Network, shards: LocalShards) -> None:
         self._shards = shards
-        network.register(COUNT_PRIVATE_DOCUMENTS, self._count_private_documents)
-        network.register(LIST_RECORDS, lambda _, request: list_records(shards, request))
+        register_lookup(network, shards, COUNT_PRIVATE_DOCUMENTS, self._count_private_documents)
+        register_lookup(network, shards, LIST_RECORDS, lambda _, request: list_records(shards, request))
         network.register(LIST_LEGACY_FLAGS, lambda _, request: list_legacy_flags(shards, request))
-        network.register(LIST_FILE_DOCUMENTS, self._list_file_documents)
+        register_lookup(network, shards, LIST_FILE_DOCUMENTS, self._list_file_documents)
 
     async def _count_private_documents(self, caller: Identity, shard: int) -> int:
         replica = self._shards.get_replica(shard)

@@ -5,7 +5,9 @@ refuses those lookups. It still returns documents by id, which an operator may n
 """
 
 import asyncio
+from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
+from typing import cast
 from weakref import WeakKeyDictionary
 
 from tenbridge.limits import MAX_ENTRY_BYTES
@@ -20,12 +22,31 @@ from tenbridge.protocol.documents import (
     ReadReply,
     decode_document,
 )
-from tenbridge.protocol.method import Identity
+from tenbridge.protocol.method import Identity, Method, ReplyT, RequestT
 from tenbridge.storage.chunk_index import ChunkIndex, PaddingIndex
 from tenbridge.storage.document_store import DocumentReader, DocumentStore
 from tenbridge.transport.network import Network
 
 _ROWS_PER_READ = 64
+
+
+def register_lookup(
+    network: Network,
+    shards: LocalShards,
+    method: Method[RequestT, ReplyT],
+    handler: Callable[[Identity, RequestT], Awaitable[ReplyT]],
+) -> None:
+    """Serve a gateway only after its position report, which a node refuses under another shard count.
+
+    The request is a shard, or has one.
+    """
+
+    async def handle_lookup(caller: Identity, request: RequestT) -> ReplyT:
+        shard = cast(int, getattr(request, "shard", request))
+        shards.get_replica(shard).require_witnessed_entries(caller.name)
+        return await handler(caller, request)
+
+    network.register(method, handle_lookup)
 
 
 class DocumentLookupService:
@@ -35,9 +56,9 @@ class DocumentLookupService:
         self._executor = ThreadPoolExecutor(1, "lookup")
         self._indexes: WeakKeyDictionary[DocumentStore, ChunkIndex] = WeakKeyDictionary()
         self._padding_indexes: WeakKeyDictionary[DocumentStore, PaddingIndex] = WeakKeyDictionary()
-        network.register(FIND_PADDED_IDS, self._find_padded_ids)
-        network.register(FIND_CHUNK_IDS, self._find_chunk_ids)
-        network.register(READ_DOCUMENTS, self._read_documents)
+        register_lookup(network, shards, FIND_PADDED_IDS, self._find_padded_ids)
+        register_lookup(network, shards, FIND_CHUNK_IDS, self._find_chunk_ids)
+        register_lookup(network, shards, READ_DOCUMENTS, self._read_documents)
 
     async def find_chunk_ids(self, shard: int, parent_ids: list[str]) -> list[str]:
         """Return the shard's live ids that consist of one of `parent_ids`, `#` and digits."""
