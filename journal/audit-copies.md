@@ -24,9 +24,12 @@ The same rule covers an archived file, an emptied disk, an older disk and a dama
 
 The calls are new, and a node of 0.2.0 refuses them and ignores the directories. So copying starts as soon as two processes of a site are upgraded, and needs no finalisation.
 
-**Wrong first version.** A node writes its `start` block before its services exist, so the copier waited for a second block. An idle replacement never reported its loss, and its former records were not served.
+**Wrong first versions.** A node writes its `start` block before its services exist, so the copier waited for a second block. An idle replacement never reported its loss, and its former records were not served.
 
-**What is left.** A recovered log has no further copy. A block can be lost in transit, or while a failed holder is being replaced. Both need a second fault or a lost machine, not only a lost disk.
+A recovered file had no further copy, so the later loss of its holder's disk lost it. And any missing file before the oldest one counted as deleted by retention,
+so emptying a running process's directory released all its copies. Retention now records its last deletion.
+
+**What is left.** A block can be lost in transit, or while a failed holder is being replaced. The files of a process that never returns have only their one copy, until they are archived.
 
 ## Measurements
 

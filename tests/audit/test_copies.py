@@ -9,7 +9,7 @@ import pytest
 
 from tenbridge.audit import chain, copy_store
 from tenbridge.audit.copy_store import CopyStore
-from tenbridge.audit.retention import archive_files, enforce_retention
+from tenbridge.audit.retention import archive_files, enforce_retention, is_deleted_by_retention
 from tenbridge.config import AuditConfig
 from tenbridge.errors import UnavailableError
 from tenbridge.protocol.admin_api import AuditQuery
@@ -30,7 +30,7 @@ def cluster(tmp_path_factory):
 
 def list_holders(cluster, name, path):
     """Return the nodes that have a complete copy of the audit file `path` of the process `name`."""
-    content, copy_path = path.read_bytes(), f"audit/copies/{name}/{chain.read_file_id(path)}.copy"
+    content, copy_path = path.read_bytes(), f"audit/copies/{name}/{chain.read_file_id(path)}/{path.name}"
     holders = []
     for node in cluster.list_names("node", cluster.get_process(name).site):
         try:
@@ -76,6 +76,48 @@ def test_records_survive_the_loss_of_their_disk(cluster, gateway, name, kind):
     run_command("audit", "verify", cluster.directory)
 
 
+def test_recovered_records_survive_the_loss_of_their_holder(cluster, gateway):
+    wait_for_copies(cluster, GATEWAY)
+    request_ids, file_id = send_searches(gateway), chain.read_file_id(list_audit_files(cluster, GATEWAY)[-1])
+    cluster.wipe(GATEWAY)
+    restore_cluster(cluster)
+    (log,) = wait_until(
+        lambda: list(cluster.directory.glob(f"data/*/audit/recovered/{GATEWAY}.{file_id}.*.lost/*.audit"))
+    )
+    copy_pattern = f"data/*/audit/copies/*/{GATEWAY}+{file_id}/*.audit"
+    wait_until(
+        lambda: [path.read_bytes() for path in cluster.directory.glob(copy_pattern)] == [log.read_bytes()]
+    )
+    cluster.wipe(log.parents[3].name)
+    restore_cluster(cluster)
+    wait_until(lambda: count_records(cluster, SITE, "request", request_ids) == len(request_ids))
+    exported = run_command(
+        "audit", "export", cluster.directory, "--request-id", request_ids[0], "--kind", "request"
+    )
+    assert GATEWAY in json.loads(exported.stdout)["process"]
+
+
+def test_log_that_is_emptied_under_its_running_process_is_recovered(cluster, gateway):
+    request_ids = send_searches(gateway)
+    wait_for_copies(cluster, GATEWAY)
+    directory = get_data_directory(cluster, GATEWAY) / "audit"
+    directory.rename(directory.with_name("removed"))
+    shutil.rmtree(directory.with_name("removed"))
+    request_ids += send_searches(gateway)
+    arguments = ("audit", "export", cluster.directory, "--kind", "request")
+    wait_until(lambda: all(map(run_command(*arguments).stdout.count, request_ids)))
+
+
+def test_only_retention_excuses_a_missing_file(tmp_path):
+    for index in range(3):
+        write_blocks(tmp_path / "log", [index])
+    first_path, second_path, _ = chain.list_files(tmp_path / "log")
+    first_path.with_suffix(chain.ARCHIVED_SUFFIX).touch()
+    enforce_retention(tmp_path / "log", AuditConfig(retention_s=-1))
+    second_path.unlink()
+    assert is_deleted_by_retention(first_path) and not is_deleted_by_retention(second_path)
+
+
 def test_disk_that_returns_to_an_earlier_state_loses_and_repeats_no_record(cluster, gateway, tmp_path):
     directory, request_ids = get_data_directory(cluster, GATEWAY) / "audit", send_searches(gateway)
     shutil.copytree(directory, tmp_path / "audit")
@@ -96,7 +138,7 @@ def test_copy_moves_from_a_failed_holder_and_ends_with_the_archive(cluster, gate
     send_searches(gateway)
     wait_until(lambda: set(list_holders(cluster, GATEWAY, path)) - {holder})
     cluster.resume(holder)
-    copy_pattern = f"data/*/audit/copies/{GATEWAY}/{chain.read_file_id(path)}.copy"
+    copy_pattern = f"data/*/audit/copies/{GATEWAY}/{chain.read_file_id(path)}/{path.name}"
     wait_until(lambda: len(list(cluster.directory.glob(copy_pattern))) == 1)
 
     recovered_logs = set(cluster.directory.glob("data/*/audit/recovered/*"))

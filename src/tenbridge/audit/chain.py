@@ -31,6 +31,8 @@ ARCHIVED_SUFFIX = ".archived"
 DIGESTS_SUFFIX = ".digests"
 # Within a log's directory. Each of its subdirectories is a final log, recovered from another process's.
 RECOVERED_DIRECTORY = "recovered"
+# Within a log's directory. It repeats files of other logs, so a search for logs skips it.
+COPIES_DIRECTORY = "copies"
 # Only a final file can be archived, so a log with few records also starts new files.
 MAX_FILE_AGE_S = 86_400.0
 # The start of a payload: the MessagePack headers of the list and its first record, then that record's time.
@@ -84,7 +86,7 @@ def list_recovered_logs(directory: Path) -> list[Path]:
     return sorted((directory / RECOVERED_DIRECTORY).glob("*/"))
 
 
-def _format_file_id(path: Path, first_digest: bytes) -> str:
+def format_file_id(path: Path, first_digest: bytes) -> str:
     return f"{path.stem}-{first_digest[:8].hex()}"
 
 
@@ -96,7 +98,7 @@ def read_file_id(path: Path) -> str | None:
             len(digest := os.pread(file.fileno(), _DIGEST_BYTES, _HEADER.size + payload_bytes))
             == _DIGEST_BYTES
         ):
-            return _format_file_id(path, digest)
+            return format_file_id(path, digest)
     return None
 
 
@@ -325,7 +327,7 @@ class ChainWriter:
         content = _HEADER.pack(self._next_sequence, write_time, len(payload), self._digest) + payload
         digest = hashlib.sha256(content).digest()
         if not self._file_bytes:
-            self._file_id = _format_file_id(file.path, digest)
+            self._file_id = format_file_id(file.path, digest)
         block = WrittenBlock(file.path, self._file_id, self._file_bytes, content + digest)
         file.write_block(block.content, block.offset, self._next_sequence)
         self._file_bytes = block.end_offset

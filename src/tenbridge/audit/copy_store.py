@@ -1,7 +1,7 @@
-"""A node's copies of other processes' audit files. Every method blocks, and only `read_chunk` is thread-safe.
+"""A node's copies of other processes' audit files. Every method blocks. Only `read_chunk` is thread-safe.
 
-`copies/PROCESS/FILE_ID.copy` is a prefix of that process's file. It becomes a log of one file in `recovered/`
-when the process turns out to have lost the file, or while the process is silent: then it is *exposed*.
+The log `copies/OWNER/FILE_ID` has a prefix of one file of that process. It moves to `recovered/` when the
+owner turns out to have lost the file, or while the owner is silent: then it is *exposed*.
 """
 
 import hashlib
@@ -10,16 +10,25 @@ import re
 import shutil
 from contextlib import suppress
 from pathlib import Path
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from tenbridge.audit.chain import RECOVERED_DIRECTORY, Block, list_files, list_recovered_logs, read_blocks
+from tenbridge.audit.chain import (
+    COPIES_DIRECTORY,
+    RECOVERED_DIRECTORY,
+    Block,
+    format_file_id,
+    list_recovered_logs,
+    read_blocks,
+)
 from tenbridge.audit.reading import PageStarts, read_chunk
 from tenbridge.errors import UnavailableError
 from tenbridge.files import sync_path, write_atomically
 from tenbridge.protocol.audit import AuditChunk
 from tenbridge.protocol.audit_copies import (
     FILE_ID_PATTERN,
+    ORIGIN_SEPARATOR,
     CopyPart,
     CopyRelease,
     RecoveredChunk,
@@ -29,72 +38,108 @@ from tenbridge.protocol.audit_copies import (
 # Copies must not take the space that the node's own log needs.
 MIN_FREE_BYTES = 1 << 30
 
-_COPY_SUFFIX = ".copy"
 # The size keeps an archive of an earlier state of the same file apart.
-_LOG_NAME = re.compile(rf"(?P<process>.+)\.(?P<file_id>{FILE_ID_PATTERN})\.[0-9]+\.(?P<state>exposed|lost)")
+_LOG_NAME = re.compile(rf"([^.]+)\.({FILE_ID_PATTERN})\.[0-9]+\.(exposed|lost)")
+
+
+class _RecoveredLog(NamedTuple):
+    path: Path
+    owner: str
+    file_id: str
+    is_exposed: bool
+
+
+def get_file_name(file_id: str) -> str:
+    return file_id.rpartition(ORIGIN_SEPARATOR)[2].partition("-")[0] + ".audit"
+
+
+def find_lost_files(audit_directory: Path) -> dict[str, Path]:
+    """Return the files that this node has recovered for good, by the ids of their copies."""
+    logs = _list_logs(audit_directory)
+    return {each.owner + ORIGIN_SEPARATOR + each.file_id: each.path for each in logs if not each.is_exposed}
+
+
+def _get_origin(owner: str, file_id: str) -> str:
+    return file_id.rpartition(ORIGIN_SEPARATOR)[0] or owner
+
+
+def _list_logs(audit_directory: Path) -> list[_RecoveredLog]:
+    logs = []
+    for directory in list_recovered_logs(audit_directory):
+        if (name := _LOG_NAME.fullmatch(directory.name)) and (
+            path := directory / get_file_name(name[2])
+        ).exists():
+            logs.append(_RecoveredLog(path, name[1], name[2], name[3] == "exposed"))
+    return logs
 
 
 class CopyStore:
     def __init__(self, audit_directory: Path) -> None:
         self._audit_directory = audit_directory
-        self._copies_directory = audit_directory / "copies"
+        self._copies_directory = audit_directory / COPIES_DIRECTORY
         self._recovered_directory = audit_directory / RECOVERED_DIRECTORY
         self._page_starts = PageStarts()
 
     def list_processes(self) -> list[str]:
         return [path.name for path in self._copies_directory.glob("*/")]
 
-    def list_copies(self, process: str) -> tuple[dict[str, int], list[str]]:
+    def list_copies(self, owner: str) -> tuple[dict[str, int], list[str]]:
         """Return the sizes by file id, and the ids of the exposed copies."""
-        exposed_paths = self._find_exposed_files(process)
-        paths = exposed_paths | {path.stem: path for path in self._list_copy_paths(process)}
+        exposed_paths = self._find_exposed_files(owner)
+        paths = self._find_hidden_files(owner) | exposed_paths
         return {file_id: path.stat().st_size for file_id, path in paths.items()}, list(exposed_paths)
 
-    def stream_block(self, process: str, part: CopyPart) -> None:
-        path = self._get_copy_path(process, part.file_id)
+    def stream_block(self, owner: str, part: CopyPart) -> None:
+        path = self._get_copy_path(owner, part.file_id)
         if not part.offset:
             self._create_copy(path)
         _write_part(path, part)
 
-    def extend_copy(self, process: str, part: CopyPart) -> int:
+    def extend_copy(self, owner: str, part: CopyPart) -> int:
         """Return the copy's size."""
-        path = self._get_copy_path(process, part.file_id)
+        path = self._get_copy_path(owner, part.file_id)
         self._require_free_space()
-        if exposed_path := self._find_exposed_files(process).get(part.file_id):
+        if not path.exists():
             self._create_copy(path)
+        if exposed_path := self._find_exposed_files(owner).get(part.file_id):
             exposed_path.rename(path)
             sync_path(path.parent)
             shutil.rmtree(exposed_path.parent)
-        elif not path.exists():
-            self._create_copy(path)
         _write_part(path, part)
         sync_path(path)
         return path.stat().st_size
 
-    def release_copy(self, process: str, release: CopyRelease) -> None:
-        if (copy_path := self._get_copy_path(process, release.file_id)).exists():
-            self._expose_copy(process, copy_path)
-        if (path := self._find_exposed_files(process).get(release.file_id)) is None:
+    def release_copy(self, owner: str, release: CopyRelease) -> None:
+        file_id = release.file_id
+        if (
+            path := self._find_exposed_files(owner).get(file_id)
+            or self._find_hidden_files(owner).get(file_id)
+        ) is None:
             return
         if release.sha256 is not None:
             content = path.read_bytes()
             is_prefix = hashlib.sha256(memoryview(content)[: release.kept_bytes]).digest() == release.sha256
             if not is_prefix or release.kept_bytes < len(content):
-                self._keep_lost_blocks(process, release, path, release.kept_bytes if is_prefix else 0)
+                self._keep_lost_blocks(
+                    _get_origin(owner, file_id), path, release.kept_bytes if is_prefix else 0
+                )
         shutil.rmtree(path.parent)
 
-    def expose_copies(self, process: str) -> None:
-        for path in self._list_copy_paths(process):
-            self._expose_copy(process, path)
-        with suppress(OSError):
-            (self._copies_directory / process).rmdir()
+    def expose_copies(self, owner: str) -> None:
+        for file_id, path in self._find_hidden_files(owner).items():
+            sync_path(path)
+            directory = self._create_log(f"{owner}.{file_id}.{path.stat().st_size}.exposed")
+            path.rename(directory / path.name)
+            sync_path(directory)
+        with suppress(FileNotFoundError):
+            shutil.rmtree(self._copies_directory / owner)
 
     def read_chunk(self, request: RecoveredQuery) -> RecoveredChunk:
         logs = [
-            (directory, name["process"])
-            for directory, name in self._list_logs()
-            if directory.name >= request.log_name
-            and not (name["state"] == "exposed" and name["process"] in request.live_processes)
+            (each.path.parent, _get_origin(each.owner, each.file_id))
+            for each in _list_logs(self._audit_directory)
+            if each.path.parent.name >= request.log_name
+            and not (each.is_exposed and each.owner in request.live_processes)
         ]
         if not logs:
             return RecoveredChunk(AuditChunk([], None, None, None))
@@ -112,18 +157,17 @@ class CopyStore:
             else RecoveredChunk(chunk)
         )
 
-    def _keep_lost_blocks(self, process: str, release: CopyRelease, path: Path, kept_bytes: int) -> None:
-        blocks = [each for each in read_blocks(path) if isinstance(each, Block)]
-        if first := next((each for each in blocks if each.end_offset > kept_bytes), None):
-            content = path.read_bytes()[first.offset :]
-            directory = self._create_log(f"{process}.{release.file_id}.{len(content)}.lost")
-            write_atomically(directory / f"{first.sequence:016}.audit", content)
-
-    def _expose_copy(self, process: str, path: Path) -> None:
-        sync_path(path)
-        directory = self._create_log(f"{process}.{path.stem}.{path.stat().st_size}.exposed")
-        path.rename(directory / f"{path.stem.partition('-')[0]}.audit")
-        sync_path(directory)
+    def _keep_lost_blocks(self, origin: str, path: Path, kept_bytes: int) -> None:
+        blocks = (each for each in read_blocks(path) if isinstance(each, Block))
+        if (first := next((each for each in blocks if each.end_offset > kept_bytes), None)) is None:
+            return
+        content, name = path.read_bytes()[first.offset :], f"{first.sequence:016}.audit"
+        file_id = format_file_id(Path(name), first.digest)
+        known_path = find_lost_files(self._audit_directory).get(origin + ORIGIN_SEPARATOR + file_id)
+        if known_path is None or known_path.stat().st_size < len(content):
+            write_atomically(self._create_log(f"{origin}.{file_id}.{len(content)}.lost") / name, content)
+            if known_path is not None and content.startswith(known_path.read_bytes()):
+                shutil.rmtree(known_path.parent)
 
     def _create_log(self, name: str) -> Path:
         directory = self._recovered_directory / name
@@ -132,7 +176,7 @@ class CopyStore:
 
     def _create_copy(self, path: Path) -> None:
         self._require_free_space()
-        _create_directories(self._copies_directory, path.parent)
+        _create_directories(self._copies_directory, path.parent.parent, path.parent)
         path.touch(mode=0o600)
         sync_path(path.parent)
 
@@ -140,23 +184,16 @@ class CopyStore:
         if shutil.disk_usage(self._audit_directory).free < MIN_FREE_BYTES:
             raise UnavailableError(f"the audit disk has less than {MIN_FREE_BYTES} bytes free for copies")
 
-    def _get_copy_path(self, process: str, file_id: str) -> Path:
-        return self._copies_directory / process / (file_id + _COPY_SUFFIX)
+    def _get_copy_path(self, owner: str, file_id: str) -> Path:
+        return self._copies_directory.joinpath(owner, file_id, get_file_name(file_id))
 
-    def _list_copy_paths(self, process: str) -> list[Path]:
-        return list((self._copies_directory / process).glob("*" + _COPY_SUFFIX))
+    def _find_hidden_files(self, owner: str) -> dict[str, Path]:
+        paths = (self._copies_directory / owner).glob("*/*.audit")
+        return {path.parent.name: path for path in paths if re.fullmatch(FILE_ID_PATTERN, path.parent.name)}
 
-    def _list_logs(self) -> list[tuple[Path, re.Match[str]]]:
-        directories = list_recovered_logs(self._audit_directory)
-        return [(each, name) for each in directories if (name := _LOG_NAME.fullmatch(each.name))]
-
-    def _find_exposed_files(self, process: str) -> dict[str, Path]:
-        return {
-            name["file_id"]: path
-            for directory, name in self._list_logs()
-            if (name["process"], name["state"]) == (process, "exposed")
-            for path in list_files(directory)
-        }
+    def _find_exposed_files(self, owner: str) -> dict[str, Path]:
+        logs = _list_logs(self._audit_directory)
+        return {each.file_id: each.path for each in logs if each.is_exposed and each.owner == owner}
 
 
 def _create_directories(*directories: Path) -> None:

@@ -1,5 +1,7 @@
 """Keeps a copy of each unarchived file of this process's audit log at one other node of the site.
 
+That includes the files that a node has recovered for other processes.
+
 A new block is sent to the holder of its file before the responses that it releases, but they do not wait for
 the copy. A periodic sync closes gaps, replaces a holder that has failed, and releases surplus copies.
 """
@@ -15,16 +17,17 @@ from pathlib import Path
 
 from tenbridge.audit.chain import (
     ARCHIVED_SUFFIX,
-    DIGESTS_SUFFIX,
     WrittenBlock,
     list_files,
     read_file_id,
 )
+from tenbridge.audit.copy_store import find_lost_files, get_file_name
 from tenbridge.audit.log import AuditLog
+from tenbridge.audit.retention import is_deleted_by_retention
 from tenbridge.clock import read_clock
 from tenbridge.errors import TenbridgeError, UnavailableError
 from tenbridge.protocol import audit_copies as methods
-from tenbridge.protocol.audit_copies import CopyList, CopyPart, CopyRelease
+from tenbridge.protocol.audit_copies import ORIGIN_SEPARATOR, CopyList, CopyPart, CopyRelease
 from tenbridge.protocol.method import Empty
 from tenbridge.service import TaskSet
 from tenbridge.transport.network import Peer, SiteClient
@@ -171,9 +174,7 @@ class AuditCopier:
         offset, is_exposed = listing.sizes.get(file_id, 0), file_id in listing.exposed_ids
         while offset < size or is_exposed:
             byte_count = min(max(size - offset, 0), PART_BYTES)
-            content = await asyncio.to_thread(
-                _read_part, _get_path(self._directory, file_id), offset, byte_count
-            )
+            content = await asyncio.to_thread(_read_part, self._directory, file_id, offset, byte_count)
             try:
                 new_offset = await peer.call(
                     methods.EXTEND_AUDIT_COPY, CopyPart(file_id, offset, content), CALL_TIMEOUT_S
@@ -197,27 +198,32 @@ class AuditCopier:
                     await peer.call(methods.RELEASE_AUDIT_COPY, release, RELEASE_TIMEOUT_S)
 
 
-def _get_path(directory: Path, file_id: str) -> Path:
-    return directory / f"{file_id.partition('-')[0]}.audit"
-
-
 def _measure_final_files(directory: Path, live_path: Path) -> dict[str, int]:
-    """Return the sizes of the unarchived files before `live_path`, by id."""
+    """Return the sizes of the unarchived files other than `live_path` and its successors, by id."""
     archived_names = {path.stem for path in directory.glob("*" + ARCHIVED_SUFFIX)}
     paths = [path for path in list_files(directory) if path < live_path and path.stem not in archived_names]
-    return {file_id: path.stat().st_size for path in paths if (file_id := read_file_id(path))}
+    sizes = {file_id: path.stat().st_size for path in paths if (file_id := read_file_id(path))}
+    for file_id, path in find_lost_files(directory).items():
+        if not path.with_suffix(ARCHIVED_SUFFIX).exists():
+            sizes[file_id] = path.stat().st_size
+    return sizes
 
 
-def _read_part(path: Path, offset: int, byte_count: int) -> bytes:
+def _read_part(directory: Path, file_id: str, offset: int, byte_count: int) -> bytes:
+    """The result is empty if this process lacks the file."""
+    if ORIGIN_SEPARATOR in file_id:
+        path = find_lost_files(directory).get(file_id)
+    elif read_file_id(path := directory / get_file_name(file_id)) != file_id:
+        path = None
+    if path is None:
+        return b""
     with path.open("rb") as file:
         file.seek(offset)
         return file.read(byte_count)
 
 
 def _create_release(directory: Path, file_id: str, copy_bytes: int) -> CopyRelease:
-    path, content = _get_path(directory, file_id), b""
-    if read_file_id(path) == file_id:
-        content = _read_part(path, 0, copy_bytes)
-    elif path < min(list_files(directory), default=path) and not path.with_suffix(DIGESTS_SUFFIX).exists():
+    if ORIGIN_SEPARATOR not in file_id and is_deleted_by_retention(directory / get_file_name(file_id)):
         return CopyRelease(file_id, copy_bytes, None)
+    content = _read_part(directory, file_id, 0, copy_bytes)
     return CopyRelease(file_id, len(content), hashlib.sha256(content).digest())

@@ -5,6 +5,7 @@ import logging
 import os
 import shutil
 import time
+from contextlib import suppress
 from pathlib import Path
 
 from tenbridge.audit.chain import (
@@ -26,6 +27,8 @@ from tenbridge.files import sync_path, write_atomically
 logger = logging.getLogger(__name__)
 
 _CONTENT_SUFFIXES = (".audit", DIGESTS_SUFFIX, TRUNCATED_SUFFIX)
+# Holds the name of the newest file that retention has deleted. Any other missing file is lost.
+_LAST_DELETION_FILE = "last-deleted-file"
 
 
 def archive_files(directory: Path, destination: Path) -> int:
@@ -86,9 +89,19 @@ def enforce_retention(directory: Path, config: AuditConfig) -> bool:
             return True
         logger.info("removing the archived audit file=%s", path.name)
         total_bytes -= _measure_content(path)
+        # On a full disk, the deletion matters more.
+        with suppress(OSError):
+            write_atomically(directory / _LAST_DELETION_FILE, path.name.encode())
         for suffix in (*_CONTENT_SUFFIXES, ARCHIVED_SUFFIX):
             path.with_suffix(suffix).unlink(missing_ok=True)
     return is_overdue
+
+
+def is_deleted_by_retention(path: Path) -> bool:
+    try:
+        return not path.exists() and path.name.encode() <= path.with_name(_LAST_DELETION_FILE).read_bytes()
+    except FileNotFoundError:
+        return False
 
 
 def _list_final_files(directory: Path) -> list[tuple[Path, Path]]:

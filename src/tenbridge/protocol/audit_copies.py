@@ -8,9 +8,11 @@ from tenbridge.protocol.admin_api import AuditQuery
 from tenbridge.protocol.audit import AuditChunk
 from tenbridge.protocol.method import Caller, Empty, Method
 
-FILE_ID_PATTERN = "[0-9]{16}-[0-9a-f]{16}"
+ORIGIN_SEPARATOR = "+"
+FILE_ID_PATTERN = r"(?:[a-z0-9-]{1,63}\+)?[0-9]{16}-[0-9a-f]{16}"
 # The sequence number and a part of the digest of a file's first block. A new disk reuses only the number.
-FileId = Annotated[str, Meta(pattern=f"^{FILE_ID_PATTERN}$", max_length=33)]
+# The id of a file that a node has recovered starts with the name of the process that wrote it.
+FileId = Annotated[str, Meta(pattern=rf"^{FILE_ID_PATTERN}(?![\s\S])")]
 _Size = Annotated[int, Meta(ge=0)]
 
 
