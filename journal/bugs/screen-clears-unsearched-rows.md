@@ -17,6 +17,10 @@ By reading, an edit between two pages could also move a name into a chunk that t
 **Fix.** Every warning, problem and notice is a line of the log, names its rows, and gives exit code 1. A cell with two readings is searched in both. A subject without a hit
 in a list of several pages is searched again, so only a single page clears it.
 
+A tester of that fix cleared more rows: a table above the header with a digit in a column name, a JSON field with another name, other wrong encodings and escapes, a list of names, and a number beside a name.
+Rows above the header now count as data unless they look like a title, and a name with any unexpected symbol counts as damaged. Up to three names in one column above the header still pass as a title.
+`--output /dev/null` deleted the device.
+
 **Rejected.** Dropping `NULL`, which is also a family name. Reporting `ambiguous_identifier` in `screen`: it applies to most phone numbers without a hit, so no run would pass.
 
 **Cost.** More runs exit with 1. `JOHN,NULL` also searches `JOHN`. A search of several pages costs one more query. In a column whose long numbers all end in zeros after 15 digits,

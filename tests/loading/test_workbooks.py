@@ -163,6 +163,9 @@ def test_flag_column_that_is_named_above_the_header_refuses_the_input(tmp_path, 
     [
         ([["Private and confidential"], ["Exported:", "March"], ["By:", "Ann"]], 0),
         ([["Company", "City"], ["Nordvik", "Oslo"], []], 1),
+        ([["Company", "Address 1"], ["Nordvik", "Oslo"], []], 1),
+        ([["Nordvik", "Oslo"]], 1),
+        ([["Company"], ["Nordvik"], ["Rossi"], ["Meier"]], 1),
     ],
 )
 def test_table_above_the_header_is_reported_unlike_a_title(tmp_path, suffix, titles, warning_count):

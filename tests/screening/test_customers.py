@@ -24,6 +24,21 @@ def test_columns_join_to_a_name_and_placeholders_are_empty():
     ]
 
 
+def test_a_row_that_names_a_field_differently_is_a_problem():
+    rows = [
+        {"last": "Rossi", "iban": "11223344"},
+        {"company": "Nordvik", "iban": "55667788"},
+        {"last": "Meier", "account": "99887766"},
+        {"last": "Weber", "note": "new"},
+    ]
+    assert [len(each.problems) for each in read_values(*rows)] == [0, 1, 1, 0]
+
+
+@pytest.mark.parametrize("cell", [["Maria Rossi", "Paul Meier"], "Maria Rossi 12345", "12345 Maria Rossi"])
+def test_a_name_is_also_searched_without_what_shares_its_cell(cell):
+    assert "Maria Rossi" in read_values({"last": cell})[0].names
+
+
 def test_a_value_that_cannot_be_searched_is_a_problem_of_its_row():
     (customer,) = read_values({"first": "a " * 40, "iban": {"number": 1}, "card": 4.4171234567891e18})
     assert (customer.names, customer.identifiers, len(customer.problems)) == ((), (), 3)
@@ -37,7 +52,20 @@ def test_a_name_is_searched_with_and_without_its_placeholders(placeholder):
     assert [each.names for each in read_values(*rows)] == [("Nordvik Ltd", f"{placeholder} Nordvik Ltd")] * 2
 
 
-@pytest.mark.parametrize("name", ["Maria & Paul Rossi", "Li Na", "Nat Blank", "José Ñúñez", "Ørsted A/S"])
+@pytest.mark.parametrize(
+    "name",
+    [
+        "Maria & Paul Rossi",
+        "Li Na",
+        "Nat Blank",
+        "José Ñúñez",
+        "Ørsted A/S",
+        "L\u2019Écuyer",
+        "D\u00b4Avila",
+        "Studio 54",
+        "Łukasz Dvořák",
+    ],
+)
 def test_an_ordinary_name_has_one_reading(name):
     assert read_values({"last": name}) == [Customer(1, (name,), (), ())]
 
@@ -47,6 +75,11 @@ def test_an_ordinary_name_has_one_reading(name):
     [
         *[("last", each) for each in ("#REF!", "#N/A", "#NAME?", "#BEZUG!", "#¡REF!", "Err:502", "#####")],
         *[("last", each) for each in ("M?ller", "M\ufffdller", "MÃ¼ller")],
+        *[("last", "Müller Groß".encode().decode(each)) for each in ("latin-1", "mac_roman", "cp850")],
+        *[
+            ("last", each)
+            for each in ("M&uuml;ller", "M&#252;ller", "Rossi_x000D_", "M\\u00fcller", "M%C3%BCller")
+        ],
         *[("card", each) for each in ("#N/A", "#VALUE!", "4.41712E15", "4417123456789110", "12345678; 123")],
         *[("card", each) for each in ("441712******9113", "4417 12XX XXXX 9113", "441712...9113")],
     ],

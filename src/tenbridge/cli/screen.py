@@ -80,6 +80,8 @@ def screen_customers(
         raise typer.BadParameter(f"{output} is the input", param_hint="--output")
     if not output.parent.is_dir():
         raise typer.BadParameter(f"{output.parent} is not a directory", param_hint="--output")
+    if output.exists() and not output.is_file():
+        raise typer.BadParameter(f"{output} is no regular file", param_hint="--output")
     require_replaceable_output(output, "--output", ",".join(report.MatchRow._fields[:3]).encode())
     check_encoding(encoding)
     input_format = input_format or find_format(path)

@@ -1,12 +1,13 @@
 """Checks the rows above the header of a table, which are otherwise skipped as its title."""
 
 from collections.abc import Callable
-from itertools import pairwise
 
 from tenbridge.loading.flag_columns import MisplacedFlagFinder
 from tenbridge.loading.headers import Header
 from tenbridge.loading.options import LoadOptions, normalize_name
 from tenbridge.loading.rows import MalformedInputError
+
+MAX_TITLE_LINES = 3
 
 
 class TitleFlagDetector:
@@ -41,12 +42,11 @@ class TitleFlagDetector:
 
 
 def report_skipped_table(header: Header, on_warning: Callable[[str], None]) -> None:
-    """Unlike a title or lines of `Label:` and value, a table has column names and then a row below them."""
-    for names, cells in pairwise(header.title_rows):
-        is_header = not any(name.endswith(":") or any(map(str.isdigit, name)) for name in names)
-        if is_header and sum(bool(name and cell) for name, cell in zip(names, cells, strict=False)) > 1:
-            on_warning(
-                f"{header.file_name}: the rows above the header in line {header.last_line} look like another "
-                "table, and are skipped; save each table in its own file"
-            )
-            return
+    """A title has a few lines of one cell, and lines of `Label:` and value. Anything else may be data."""
+    rows = [[cell for cell in cells if cell] for cells in header.title_rows]
+    rows = [cells for cells in rows if cells and not any(cell.endswith(":") for cell in cells)]
+    if len(rows) > MAX_TITLE_LINES or any(len(set(cells)) > 1 for cells in rows):
+        on_warning(
+            f"{header.file_name}: the rows above the header in line {header.last_line} look like another "
+            "table, and are skipped; save each table in its own file"
+        )

@@ -1,6 +1,7 @@
 """What the cells of a customer's row can mean, and why one cannot be searched."""
 
 import re
+import unicodedata
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
 
@@ -19,6 +20,10 @@ _NAMES_LIKE_PLACEHOLDERS = {"Na", "Nan", "Nat", "Nil", "Blank"}
 # Such as #REF!, #N/A and their translations, and the marks of a column that is too narrow.
 _ERROR_VALUE = re.compile(r"#[¡¿]?[^\W\d][\w/. ]*[!?]|#N/?[ADV]|#{3,}|Err:\d+")
 _REPLACED_LETTER = re.compile(r"\ufffd|\?[^\W\d]|[^\W\d]\?")
+# HTML, Office Open XML, JSON, URLs and quoted-printable.
+_ESCAPED_LETTER = re.compile(r"&#?\w+;|_x[\dA-F]{4}_|\\[ux][\da-fA-F]{2}|[%=][\dA-F]{2}")
+_NAME_SYMBOLS = "®™©°€£\N{ACUTE ACCENT}"
+_OUTER_NUMBER = re.compile(r"^\d{4,}\s+|\s+\d{4,}$")
 _ROUNDED_NUMBER = re.compile(r"\d[.,]\d+e\+?\d+|\de\+\d+", re.IGNORECASE)
 _MASKED_DIGITS = re.compile(r"[*•…]|\.{3}|#{2}|xxx|\bxx\b", re.IGNORECASE)
 _WHOLE_DECIMAL = re.compile(r"^(\d{6,})[.,]0+$")
@@ -42,14 +47,33 @@ def list_name_readings(cells: Sequence[str]) -> list[str]:
     typed_name = " ".join(cells)
     kept_words = [word for word in words if not (is_placeholder(word) and any(map(str.isalpha, word)))]
     has_dropped_letters = sum(map(str.isalpha, typed_name)) > sum(map(str.isalpha, "".join(kept_words)))
-    return [" ".join(kept_words), typed_name] if has_dropped_letters else [typed_name]
+    readings = [" ".join(kept_words)] if has_dropped_letters else []
+    # A customer number may share the cell.
+    if (short_name := _OUTER_NUMBER.sub("", typed_name)) != typed_name and " " in short_name:
+        readings.append(short_name)
+    return [*readings, typed_name]
 
 
 def describe_damaged_name(name: str) -> str | None:
-    with suppress(UnicodeError):
-        if not name.isascii() and name.encode("cp1252").decode():
-            return "was exported with a wrong encoding"
+    if not name.isascii() and (_is_misread_utf8(name) or any(map(_is_foreign_symbol, name))):
+        return "was exported with a wrong encoding"
+    if _ESCAPED_LETTER.search(name):
+        return "has a letter that an export has escaped"
     return "has a letter that an export has replaced" if _REPLACED_LETTER.search(name) else None
+
+
+def _is_misread_utf8(name: str) -> bool:
+    for encoding in ("cp1252", "latin-1"):
+        with suppress(UnicodeError):
+            return bool(name.encode(encoding).decode())
+    return False
+
+
+def _is_foreign_symbol(character: str) -> bool:
+    """Other code pages show a misread letter as a symbol or a control character."""
+    category = unicodedata.category(character)
+    is_symbol = category.startswith("S") or category in ("Cc", "Co", "No") or character == "ƒ"
+    return is_symbol and not character.isascii() and character not in _NAME_SYMBOLS
 
 
 def list_identifier_readings(cell: str) -> list[str]:

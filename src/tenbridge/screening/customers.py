@@ -11,6 +11,7 @@ from tenbridge.limits import MAX_NAME_TABLE_BYTES, MAX_QUERY_BYTES, MAX_SUBJECTS
 from tenbridge.loading.rows import Row
 from tenbridge.screening import cells
 from tenbridge.terms.names import MAX_NAME_LETTERS, MAX_NAME_WORDS, encode_names
+from tenbridge.terms.text import find_identifiers
 
 MAX_VALUE_BYTES = MAX_QUERY_BYTES // MAX_SUBJECTS
 
@@ -44,20 +45,45 @@ def read_customers(
         for column in identifier_columns
         if cells.has_only_rounded_numbers(cell for row in rows for cell in _list_cells(row, [column], []))
     }
+    # By column, the fields of the rows that have it.
+    known_fields = {
+        column: {name for row in rows if column in row.values for name in row.values}
+        for column in (*name_columns, *identifier_columns)
+    }
     customers = []
     for number, row in enumerate(rows, 1):
         problems = [row.defect] if row.defect else []
         names = tuple(_read_names(list(_list_cells(row, name_columns, problems)), problems))
+        for column in (each for each in name_columns if isinstance(row.values.get(each), list)):
+            # A list holds the parts of one name, or several names.
+            full_names = [cell for cell in _list_cells(row, [column], []) if " " in cell]
+            names += tuple(
+                name for each in full_names for name in _read_names([each], []) if name not in names
+            )
         identifiers = tuple(
             identifier
             for column in identifier_columns
             for cell in _list_cells(row, [column], problems)
             for identifier in _read_identifiers(cell, column in rounded_columns, problems)
         )
+        for column, fields in known_fields.items():
+            is_name = column in name_columns
+            is_missing = fields and column not in row.values and not (is_name and names)
+            if is_missing and (other_field := _find_other_field(row, fields, is_name)):
+                problems.append(f"it has the field {reprlib.repr(other_field)} instead of {column}")
         if not (names or identifiers or problems):
             problems.append("it has no name or identifier")
         customers.append(Customer(number, names, identifiers, tuple(problems)))
     return customers
+
+
+def _find_other_field(row: Row, known_fields: set[str], is_name: bool) -> str | None:
+    """A file of JSON objects may name a field differently in some rows."""
+    for field in sorted(row.values.keys() - known_fields):
+        text = str(row.values[field] or "")
+        if any(map(str.isalpha, text)) if is_name else find_identifiers(text).hashes:
+            return field
+    return None
 
 
 def _read_names(name_cells: Sequence[str], problems: list[str]) -> Iterator[str]:
