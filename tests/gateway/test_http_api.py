@@ -236,8 +236,12 @@ def test_restarted_gateway_serves_other_sites_while_its_own_is_down(cluster, sen
     try:
         cluster.restart("site-00-gateway-0")
         wait_until(lambda: send_request(None, "GET", "/readyz").status_code == 200)
-        assert search("q").json()["missing_sites"] == [{"site": "site-00", "reason": "unreachable"}]
-        refusal = search("q", min_coverage=1)
+        missing_sites = [{"site": "site-00", "reason": "unreachable"}]
+        assert search("q", ranking="dense").json()["missing_sites"] == missing_sites
+        # The site's `send_terms` is unknown once its saved copy has expired.
+        wait_until(lambda: search("q").status_code == 503)
+        assert "send_terms" in search("q").json()["detail"]
+        refusal = search("q", ranking="dense", min_coverage=1)
         assert (refusal.status_code, refusal.json()["code"]) == (503, "insufficient_coverage")
         assert "Retry-After" in refusal.headers
         status = send_request("admin", "GET", "/v1/status").json()
