@@ -160,6 +160,15 @@ groups:
           summary: "{{ $labels.process }} keeps expired audit files that are not archived"
           runbook: docs/how-to/runbook.md#auditarchiveoverdue
 
+      - alert: WebhookFailing
+        expr: >-
+          sum by (process) (increase(tenbridge_webhook_failures_total[5m])) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.process }} cannot deliver watch events to the webhook"
+          runbook: docs/how-to/runbook.md#webhookfailing
+
       - alert: CertificateExpiring
         expr: >-
           min by (process) (tenbridge_certificate_expiry_timestamp_seconds) - time() < 30 * 86400

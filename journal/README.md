@@ -145,6 +145,7 @@ The causes of fixed bugs are in [`bugs/`](bugs/README.md).
 - [Where vectors live, and who embeds them](vector-storage.md)
 - [Changing a shard's voters](voter-changes.md)
 - [Watches](watches.md)
+- [Watches without wall clocks, and the history of a match](watch-clocks-and-history.md)
 - [Web console](web-console.md)
 - [Where the time goes at 400M documents](where-the-time-goes.md)
 - [Wire versions](wire-versions.md)

@@ -37,6 +37,7 @@ The simulators of `tests/simulation` pass unchanged. They cover the log's states
 | `terms/shard-N/` | Segments of the term index | Built again from `documents/` |
 | `training/` | Scratch files of the running round | The site drops out of that round |
 | `restore/` | A backup that is being installed | Run the restore again |
+| `steady-clock` | The offset of the site's [steady time](watch-clocks-and-history.md), at feature level 2 | Learned from peers |
 | `feature-level` | The site's [feature level](../docs/how-to/upgrades.md), which an older release refuses. Gateways and coordinators have it too. | Learned from the shards |
 | `lock` | Keeps a second process out of the directory | Created again |
 | `audit/` | This node's [audit log](../docs/how-to/access-control.md#audit) | Lost, unless archived |

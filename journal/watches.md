@@ -123,7 +123,7 @@ Keeping the filter, and indexing up to 16 new rows by themselves, gives 4.4 ms. 
 ## Left
 
 - An erasure between a write and the next poll removes the evidence, also the one that follows a replica's move or new copy. That is a known issue. That pass could spare young versions, but must still remove all that a receipt or the deadline covers.
-- A share filter or released field that hides an old match and shows it again gives no event. The bank does not keep its earlier policies.
+- A share filter or released field that hides an old match and shows it again gives no event.
 
 ## Polling as implemented
 
@@ -132,7 +132,6 @@ unless that shard has had watches of its own. Events after the backup come again
 
 One gateway, the *poller*, asks each bank for the matches among its new rows: every second, or every 0.25 s per member, up to 15 s. Another gateway takes over after 8 s.
 A new watch first gets each bank's existing matches, whose digests the log keeps with those of its events. So a scan can be repeated without a second event, as
-all are after a restore or a change of the watched bank's policy. A scan dates each match by the put with which it began, from up to 64 overwritten versions. A shard keeps those until an
-[erasure](../docs/how-to/erasure.md), or for 131,072 further rows. The clocks within each bank must agree to 0.25 s.
+all are after a restore or a change of the watched bank's policy. [Clocks and the history of a match](watch-clocks-and-history.md) have their own page.
 
 Of a watch, the watched bank stores only [audit records](../docs/how-to/access-control.md#audit). See [what it learns](../docs/reference/security.md#what-each-party-learns).

@@ -193,6 +193,7 @@ One file per bug, with its cause, fix and test.
 - [A failed operation takes effect after an unequal restore](late-bank-commits-failed-operation.md)
 - [A surviving gateway that started late kept a lost model](late-gateway-keeps-lost-model.md)
 - [A shard stays down after two disks were mounted late](late-mounted-disks-stop-shard.md)
+- [A late reply or a wrong clock made a watch lose or invent events](late-reply-loses-watch-event.md)
 - [A site that missed a cutover cannot search without a coordinator](late-site-needs-coordinator.md)
 - [A leading coordinator that could not reach one bank blocked every cutover](leader-cut-off-from-one-site.md)
 - [A shard leader without the building weights blocked the cutover under writes](leader-without-building-weights.md)
@@ -335,6 +336,7 @@ One file per bug, with its cause, fix and test.
 - [A reused revision released unreviewed text](reused-revision.md)
 - [A revoked token completed a request that was already open](revoked-token-completes-open-request.md)
 - [A revoked token received a response that had waited for the audit log](revoked-token-reads-after-audit-wait.md)
+- [Many rewrites lost events and stalled all watches](rewrites-misjudge-and-stall-watches.md)
 - [After a rollback, the release gate rejected half of all rounds](rollback-resets-gate-origin.md)
 - [A restore misjudged the order of a backup and a shard](rollback-reuses-log-indexes.md)
 - [A rolled-back shard reused the position that its gateway saw](rollback-reuses-position.md)
@@ -415,6 +417,9 @@ One file per bug, with its cause, fix and test.
 - [Valid rows no longer loaded](valid-rows-no-longer-load.md)
 - [Two invalid bodies got 500](validation-error-gives-500.md)
 - [The vocabulary dropped words that every bank holds](vocabulary-drops-shared-words.md)
+- [Refused, broad and retried creations of watches had side effects](watch-creation-faults.md)
+- [Watches judged earlier writes under the current policy](watch-misjudges-policy-changes.md)
+- [Watches and webhooks stopped unnoticed](watch-stops-unnoticed.md)
 - [A withdrawn approval read as declined](withdrawn-approval-reads-declined.md)
 - [A workbook's flag or id was misread, so a row was shared or lost](workbook-flags-and-ids-are-misread.md)
 - [A write succeeded after its own audit record had failed](write-follows-failed-audit-record.md)

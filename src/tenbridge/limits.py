@@ -33,6 +33,8 @@ MAX_ENTRY_ITEMS = 256
 MAX_ENTRY_DOCUMENTS = 1_024
 MAX_ENTRY_BYTES = 1024 * 1024
 
+# As in browsers, for which a webhook or an issuer may add a long Content-Security-Policy.
+MAX_RESPONSE_HEADER_BYTES = 256 * 1024
 MAX_FRAME_BYTES = 64 * 1024 * 1024
 TRANSFER_CHUNK_BYTES = 256 * 1024
 MAX_LEXICAL_WEIGHT = 32

@@ -206,6 +206,22 @@ def test_new_gateway_kit_omits_removed_tokens(deployment, north, is_kit_deleted,
     assert {token.role for token in config.tokens} == expected_roles
 
 
+def test_new_gateway_kit_has_the_settings_that_gateways_share(deployment, north):
+    site = load_config(deployment.root / "north.toml", SiteDescription)
+    config_file = north.kits_directory / "north-gateway/config.toml"
+    oidc = {"issuer": "issuer", "audience": "tenbridge", "jwks_url": "https://localhost/keys", "roles": {}}
+    webhook = {"url": "https://localhost/events", "secret": "s" * 32, "ca_file": "roots/webhook.pem"}
+    shared_settings = {"oidc": oidc, "webhook": webhook, "record_query_text": True}
+    config_file.write_bytes(msgspec.toml.encode(tomllib.loads(config_file.read_text()) | shared_settings))
+    (config_file.parent / "roots").mkdir()
+    (config_file.parent / webhook["ca_file"]).write_text("certificate")
+    gateway = msgspec.structs.replace(site.gateways[0], name="new-gateway", address="127.0.0.1:1")
+    provisioning.provision_site(msgspec.structs.replace(site, gateways=(*site.gateways, gateway)), north)
+    kit = north.kits_directory / "new-gateway"
+    assert tomllib.loads((kit / "config.toml").read_text()).items() >= shared_settings.items()
+    assert (kit / webhook["ca_file"]).read_text() == "certificate"
+
+
 def test_retired_gateway_kit_restores_no_token(deployment, north):
     site = load_config(deployment.root / "north.toml", SiteDescription)
     gateway = msgspec.structs.replace(site.gateways[0], name="new-gateway")

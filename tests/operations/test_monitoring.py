@@ -166,6 +166,7 @@ def test_rules_and_dashboard_queries_are_valid(tmp_path):
             {"coordinator_training_stopped": "0x90"},
             {"coordinator_training_stopped": "1x90"},
         ),
+        ("WebhookFailing", {"webhook_failures_total": "0x10 1x80"}, {"webhook_failures_total": "0+1x90"}),
         ("AuditLogFailing", {"audit_failing": "0x90"}, {"audit_failing": "1x90"}),
         ("AuditArchiveOverdue", {"audit_archive_overdue": "0x90"}, {"audit_archive_overdue": "1x90"}),
     ],

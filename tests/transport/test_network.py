@@ -13,6 +13,7 @@ from tenbridge.errors import (
     ConfigurationError,
     DeadlineExceededError,
     InvalidRequestError,
+    LimitExceededError,
     NotFoundError,
     NotLeaderError,
     PermissionDeniedError,
@@ -119,6 +120,19 @@ def test_concurrent_calls_of_any_size_get_their_own_replies(run_scenario):
         requests = [bytes([number]) * 4**number for number in range(12)]
         replies = await asyncio.gather(*(peer.call(ECHO, request, 30) for request in requests))
         assert replies == [b"a-1" + request for request in requests]
+
+    run_scenario(scenario)
+
+
+def test_oversized_reply_fails_only_its_own_call(run_scenario, monkeypatch):
+    monkeypatch.setattr("tenbridge.transport.server.MAX_FRAME_BYTES", 1_000)
+
+    async def scenario(testbed):
+        await testbed.start_server("a-0", echo_request)
+        peer = testbed.create_network("a-1").get_peer("a-0")
+        calls = [peer.call(ECHO, request, 30) for request in (bytes(1_000), b"x")]
+        error, reply = await asyncio.gather(*calls, return_exceptions=True)
+        assert (type(error), reply) == (LimitExceededError, b"a-1x")
 
     run_scenario(scenario)
 

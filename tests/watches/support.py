@@ -21,11 +21,13 @@ def create_watch(analyst, *arguments, **options):
 
 
 def list_events(analyst, *watches):
-    """Return (site, id) of every event of `watches`, in order."""
+    """Return (site, id) of every event of `watches`, or of all, in order."""
     watch_ids, events, cursor = {watch.watch_id for watch in watches}, [], None
     while True:
         page = analyst.list_watch_events(cursor)
-        events += [(event.site, event.id) for event in page.events if event.watch_id in watch_ids]
+        events += [
+            (event.site, event.id) for event in page.events if not watches or event.watch_id in watch_ids
+        ]
         if not page.has_more:
             return events
         cursor = page.next_cursor
@@ -68,6 +70,7 @@ def run_receiver():
             server.paths.add(self.path)
             self.send_response(status)
             self.send_header("Location", f"{server.url}/moved")
+            self.send_header("Content-Security-Policy", "default-src 'self'; " * 1_000)
             self.send_header("Content-Length", "0")
             self.end_headers()
 

@@ -8,6 +8,7 @@ import pytest
 
 from tenbridge.protocol.watch_api import WatchEvent
 from tests.erasure.test_erasure import create_canary, find_files
+from tests.process.support import apply_patches
 from tests.support import LocalCluster
 from tests.support.commands import run_command, run_json_command
 from tests.support.waiting import wait_until
@@ -95,6 +96,23 @@ def test_webhook_gets_signed_events_after_failures(cluster, analyst, north):
         )
 
 
+def test_failed_scans_do_not_use_the_quota(cluster, analyst):
+    admin, nodes = cluster.create_client(NORTH, "admin"), cluster.list_names("node", NORTH)
+    with apply_patches("fail_watch_scans"):
+        cluster.restart(*nodes)
+    cluster.wait_until_healthy(NORTH)
+    admin.change_policy(quotas={OWN: 6})
+    watches = [analyst.create_watch(terms=[f"uncharged{index}"]) for index in range(3)]
+    try:
+        assert not analyst.search("uncharged", min_coverage=0).missing_sites
+    finally:
+        for watch in watches:
+            analyst.delete_watch(watch.watch_id)
+        admin.change_policy(quotas={OWN: None})
+        cluster.restart(*nodes)
+        cluster.wait_until_healthy(NORTH)
+
+
 def test_commands_and_erasure_of_a_deleted_watch(cluster, north):
     options, term = ("--directory", cluster.directory), create_canary()
     cursor = run_json_command("watch", "events", *options)["next_cursor"]
@@ -135,6 +153,18 @@ def test_restores_of_the_watched_and_the_asking_site(cluster, analyst, north, tm
         north.put_documents({"id": each, "text": "restoring"} for each in (lost_id, f"new-{site}"))
         expect_events(cluster, analyst, watch, "restoring", expected := [*expected, (NORTH, f"new-{site}")])
         assert f"new-{site}" in {event.id for event in analyst.list_watch_events(cursor).events}
+
+
+def test_repeating_a_lost_write_gives_no_event_for_an_old_match(cluster, analyst, north, tmp_path):
+    cluster.create_client(NORTH, "admin").create_backup(tmp_path / "backup")
+    north.put_document("repeated", "repeating")
+    watch = create_watch(analyst, terms=["repeating"])
+    cluster.wipe(*cluster.list_names("node", NORTH))
+    cluster.start()
+    wait_until(lambda: cluster.create_client(NORTH, "admin").restore_backup(tmp_path / "backup"))
+    north.put_document("repeated", "repeating")
+    reopen_site(cluster, NORTH)
+    expect_events(cluster, analyst, watch, "repeating", [], [NORTH])
 
 
 def test_restore_from_nothing_repeats_later_events_with_their_ids(cluster, analyst, north, tmp_path):

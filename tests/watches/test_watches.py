@@ -1,12 +1,15 @@
 """Watches on a running consortium, through HTTP and both SDK clients."""
 
 import asyncio
+from itertools import count
 
 import pytest
 
 from tenbridge import AsyncClient
-from tenbridge.errors import InvalidRequestError, LimitExceededError, NotFoundError
+from tenbridge.errors import InvalidRequestError, LimitExceededError, NotFoundError, PermissionDeniedError
+from tenbridge.node.watches.registry import SEARCH_BYTES_PER_LIST_PAGE
 from tenbridge.protocol.watches import MAX_BASELINE_MATCHES
+from tests.process.support import repeat_in_background
 from tests.security.support import open_http_client
 from tests.support import LocalCluster
 from tests.support.waiting import wait_until
@@ -164,6 +167,7 @@ def test_http_shapes_retries_and_deletion(cluster, analyst, north):
     [
         ({"query": "only ranked words"}, "needs terms, names, or an identifier"),
         ({"filter": {"country": "DE"}}, "needs terms, names, or an identifier"),
+        ({"terms": ["launder*"]}, "wildcard"),
         ({"terms": ["!"]}, "no letter or digit"),
         ({"terms": ["x"], "filter": {"site": "nowhere"}}, "no members"),
         ({"terms": ["x"], "cursor": "y"}, "cursor"),
@@ -252,6 +256,120 @@ def test_old_match_gives_an_event_only_if_it_starts_to_match_again(
     expect_events(cluster, analyst, watch, text, expected, [NORTH])
 
 
+def test_long_history_is_followed_to_its_start(cluster, analyst, north, north_admin):
+    north.put_documents([{"id": "reopened", "text": "persistent"}, {"id": "kept", "text": "persistent"}])
+    early = create_watch(analyst, terms=["persistent"])
+    north_admin.change_policy(block_sites=[OWN])
+    late = analyst.create_watch(terms=["persistent"])
+    north.put_document("reopened", "closed")
+    for index in range(70):
+        north.put_documents({"id": each, "text": f"persistent {index // 2}"} for each in ("reopened", "kept"))
+    north_admin.change_policy(unblock_sites=[OWN])
+    for watch in (early, late):
+        expect_events(cluster, analyst, watch, "persistent", [(NORTH, "reopened")], [NORTH])
+
+
+def test_late_baseline_reports_what_a_policy_change_has_revealed(cluster, analyst, north, north_admin):
+    north_admin.change_policy(share_filters={OWN: {"country": "DE"}}, block_sites=[OWN])
+    north.put_document("visible", "55120934", {"country": "DE"})
+    north.put_document("was-filtered", "55120934", {"country": "FR"})
+    north.put_document("was-unreleased", "note", {"country": "DE", "account": "55120934"})
+    watch = analyst.create_watch("55120934")
+    north_admin.change_policy(share_filters={})
+    north_admin.change_policy(released_fields=["account"], unblock_sites=[OWN])
+    expected = [(NORTH, "was-filtered"), (NORTH, "was-unreleased")]
+    expect_events(cluster, analyst, watch, "55120934", expected, [NORTH])
+
+
+def test_each_write_is_judged_under_the_policy_of_its_time(cluster, analyst, north, north_admin):
+    def put_document(document_id, country):
+        north.put_document(document_id, "contemporary", {"country": country})
+
+    for document_id, country in (("tagged", "FR"), ("hidden", "FR"), ("left", "DE")):
+        put_document(document_id, country)
+    watch = create_watch(analyst, terms=["contemporary"])
+    north_admin.change_policy(block_sites=[OWN])
+    put_document("tagged", "DE")
+    north_admin.change_policy(share_filters={OWN: {"country": "DE"}})
+    for document_id, country in (("hidden", "IT"), ("hidden", "DE"), ("left", "FR"), ("left", "DE")):
+        put_document(document_id, country)
+    north_admin.change_policy(share_filters={OWN: {"country": ["DE", "FR"]}}, unblock_sites=[OWN])
+    expect_events(cluster, analyst, watch, "contemporary", [(NORTH, "left")], [NORTH])
+
+
+def list_audit_records(cluster, purpose):
+    page = cluster.create_client(NORTH, "auditor").query_audit(kind="foreign_watch", limit=1_000)
+    return [each.fields for each in page.records if each.fields["purpose"] == purpose]
+
+
+def list_returned_ids(cluster, purpose):
+    ids = [each for record in list_audit_records(cluster, purpose) for each in record["hit_ids"]]
+    return sorted(each for each in ids if not each.startswith("marker-"))
+
+
+def test_record_is_returned_once_for_all_its_chunks(cluster, analyst, north):
+    watch = create_watch(analyst, terms=["repetitive"], purpose="chunks")
+    north.put_document("statement", chunks=["repetitive"] * 300)
+    expect_events(cluster, analyst, watch, "repetitive", [(NORTH, "statement")], [NORTH])
+    assert list_returned_ids(cluster, "chunks") == ["statement"]
+
+
+@pytest.mark.parametrize("term", ["6612093477", "standing order"])
+def test_policy_change_returns_only_what_it_reveals(cluster, analyst, north, north_admin, term):
+    north_admin.change_policy(share_filters={OWN: {"country": "DE"}})
+    north.put_documents({"id": each, "text": term, "metadata": {"country": each}} for each in ("DE", "FR"))
+    watch = create_watch(analyst, terms=[term], purpose=term)
+    expect_events(cluster, analyst, watch, term, [], [NORTH])
+    north_admin.change_policy(released_fields=["country"])
+    north_admin.change_policy(share_filters={})
+    expect_events(cluster, analyst, watch, term, [(NORTH, "FR")], [NORTH])
+    assert list_returned_ids(cluster, term).count("DE") == 1
+
+
+def test_refused_watch_is_audited_once(cluster, analyst, north_admin):
+    north_admin.change_policy(require_purpose=True)
+    watch = analyst.create_watch(terms=["unjustified"], purpose="  ")
+    wait_until(lambda: get_delays(analyst, watch) == {NORTH: "refused"})
+    create_watch(analyst, terms=["unjustified"], purpose="stated")
+    north_admin.change_policy(require_purpose=False)
+    wait_until(lambda: not get_delays(analyst, watch))
+    assert [record["admitted"] for record in list_audit_records(cluster, "  ")] == [False, True]
+
+
+@pytest.mark.parametrize(
+    ("search", "expected_codes"),
+    [
+        ({"filter": {"country": "DE"}}, []),
+        ({"filter": {"country": "de"}}, ["other_spelling"]),
+        ({"filter": {"country": {"gte": 5}}}, ["type_mismatch"]),
+        ({"filter": {"contry": "DE"}}, ["unknown_field"]),
+        ({"names": ["Ann Lee OR Bob Ray"]}, ["operator_ignored"]),
+    ],
+)
+def test_creation_gives_the_notices_of_a_search(cluster, analyst, search, expected_codes):
+    cluster.create_client(OWN, "loader").put_document("noticed", "noticed", {"country": "DE"})
+    watch = analyst.create_watch(terms=["noticed"], **search)
+    assert [notice.code for notice in watch.notices] == expected_codes
+
+
+def test_large_watches_are_listed_in_several_pages(cluster, analyst):
+    case_ids = [f"{index:060}" for index in range(1_000)]
+    search = {"terms": ["voluminous"], "filter": {"case_id": case_ids, "site": NORTH}}
+    count = SEARCH_BYTES_PER_LIST_PAGE // len(str(case_ids)) + 3
+    watch_ids = [analyst.create_watch(**search).watch_id for _ in range(count)]
+    assert [each.watch_id for each in analyst.list_watches()] == watch_ids
+
+
+def test_admin_lists_and_deletes_the_watches_of_a_user(cluster, analyst):
+    admin, name = cluster.create_client(OWN, "admin"), analyst.get_identity().name
+    watch_id = analyst.create_watch(terms=["abandoned"]).watch_id
+    assert [each.watch_id for each in admin.list_watches(user=name)] == [watch_id]
+    with pytest.raises(PermissionDeniedError):
+        analyst.list_watches(user="other")
+    admin.delete_watch(watch_id)
+    assert analyst.list_watches() == []
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the replaced text is erased")
 def test_rewrite_and_erasure_before_a_late_baseline_give_no_event(cluster, analyst, north, north_admin):
     north.put_document("rewritten", "overdue")
@@ -337,11 +455,14 @@ def test_watch_with_too_many_existing_matches_is_refused_or_reported(cluster, an
     north.put_documents(
         {"id": f"common-{index}", "text": "common"} for index in range(MAX_BASELINE_MATCHES + 1)
     )
+    south, numbers = cluster.create_client(SOUTH, "loader"), count()
     try:
-        watch = analyst.create_watch(terms=["common"])
+        with repeat_in_background(lambda: south.put_document(f"concurrent-{next(numbers)}", "common")):
+            watch = analyst.create_watch(terms=["common"])
     except LimitExceededError as error:
         assert NORTH in error.detail
         assert analyst.list_watches() == []
+        assert [each for each in list_events(analyst) if each[1].startswith("concurrent-")] == []
     else:
         wait_until(lambda: get_delays(analyst, watch) == {NORTH: "too_broad"})
     narrow = create_watch(analyst, terms=["common", "narrow"])

@@ -17,6 +17,8 @@ if TYPE_CHECKING:
 
 app = typer.Typer(help="Learn when any site adds a document that matches a search.", no_args_is_help=True)
 
+UserOption = Annotated[str | None, typer.Option(help="As admin, list the watches of this user.")]
+
 
 @app.command("create")
 @add_connection_options
@@ -52,14 +54,16 @@ def create_watch(
         print_json(watch)
     else:
         _print_watches([watch])
+    for notice in watch.notices:
+        print_diagnostic(f"NOTICE: {notice.detail}")
 
 
 @app.command("list")
 @add_connection_options
-def list_watches(connection: Connection, as_json: JsonFlag = False) -> None:
+def list_watches(connection: Connection, user: UserOption = None, as_json: JsonFlag = False) -> None:
     """List your watches, and the sites that delay them."""
-    with connection.open_gateway("analyst") as client:
-        watches = client.list_watches()
+    with connection.open_gateway("analyst" if user is None else "admin") as client:
+        watches = client.list_watches(user=user)
     if as_json:
         print_json(watches)
     else:
@@ -69,10 +73,12 @@ def list_watches(connection: Connection, as_json: JsonFlag = False) -> None:
 @app.command("delete")
 @add_connection_options
 def delete_watch(
-    connection: Connection, watch_id: Annotated[str, typer.Argument(metavar="WATCH_ID")]
+    connection: Connection,
+    watch_id: Annotated[str, typer.Argument(metavar="WATCH_ID")],
+    as_admin: Annotated[bool, typer.Option("--admin", help="Use a local cluster's admin token.")] = False,
 ) -> None:
-    """End one of your watches. Its events stay."""
-    with connection.open_gateway("analyst") as client:
+    """End one of your watches, or as admin any user's. Its events stay."""
+    with connection.open_gateway("admin" if as_admin else "analyst") as client:
         client.delete_watch(watch_id)
     print_text(f"Deleted watch {watch_id}.")
 

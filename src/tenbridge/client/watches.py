@@ -15,20 +15,24 @@ _PATH = "/v1/watches"
 def create_watch(session: Session, /, query: str = "", **options: Any) -> Operation[Watch]:
     """Get one event for each document that starts to match. `options` are arguments of `search`.
 
-    The search needs `terms`, `names`, or an identifier in `query`.
+    The search needs `terms`, `names`, or an identifier in `query`. Check the result's `notices`.
     """
     search: Mapping[str, Any] = {"query": query or None, **options}
     body = encode_json({"search": {name: value for name, value in search.items() if value is not None}})
     return session.fetch_json(create_write("POST", _PATH, body), Watch)
 
 
-def list_watches(session: Session, /) -> Operation[list[Watch]]:
-    """Return your watches, oldest first. Check `delays`: the events of those sites come later."""
-    return (yield from session.fetch_json(Call("GET", _PATH), WatchList)).watches
+def list_watches(session: Session, /, *, user: str | None = None) -> Operation[list[Watch]]:
+    """Return your watches, or as `admin` those of `user`, oldest first.
+
+    Check `delays`: the events of those sites come later.
+    """
+    path = _PATH if user is None else f"{_PATH}?{urlencode({'user': user})}"
+    return (yield from session.fetch_json(Call("GET", path), WatchList)).watches
 
 
 def delete_watch(session: Session, /, watch_id: str) -> Operation[None]:
-    """End one of your watches. Its events stay."""
+    """End one of your watches, or as `admin` any user's. Its events stay."""
     if not watch_id.isalnum():
         raise InvalidRequestError(f"watch_id={watch_id!r} must consist of letters and digits")
     yield from session.fetch_json(create_write("DELETE", f"{_PATH}/{quote(watch_id)}"), WatchDeletion)

@@ -164,6 +164,7 @@ class OrganisationDirectory:
         files = {_DESCRIPTION_FILE: description, CA_FILE: self.read_authorities(), **files}
         for name, content in files.items():
             if not (kit / name).exists():
+                (kit / name).parent.mkdir(parents=True, exist_ok=True)
                 write_atomically(kit / name, content)
         if not (kit / CERTIFICATE_FILE).exists():
             hosts = [split_address(address)[0] for address in process.addresses]

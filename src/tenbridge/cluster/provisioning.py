@@ -20,6 +20,7 @@ from tenbridge.cluster.descriptions import (
     ProcessDescription,
     SiteDescription,
 )
+from tenbridge.cluster.gateway_settings import read_shared_settings
 from tenbridge.cluster.organisation import (
     CA_FILE,
     CERTIFICATE_FILE,
@@ -85,6 +86,7 @@ def provision_site(
         directory.write_entry(entry)
     tokens = directory.ensure_tokens(ALL_ROLES, site.gateways)
     pseudonym_key = directory.load_tokens().pseudonym_key
+    shared_settings, shared_files = read_shared_settings(site, directory)
     for process in site.processes:
         common = _get_common_fields(site, process, consortium_file)
         common["entry_file"] = Path(ENTRY_FILE)
@@ -101,7 +103,11 @@ def provision_site(
                 cpu_share=_compute_cpu_share(site, process),
             )
         )
-        directory.ensure_kit(site, process, {CONFIG_FILE: encode_config(config)})
+        files = {CONFIG_FILE: encode_config(config)}
+        if process.role == "gateway" and not (directory.kits_directory / process.name / CONFIG_FILE).exists():
+            table = msgspec.toml.decode(files[CONFIG_FILE]) | shared_settings
+            files = shared_files | {CONFIG_FILE: msgspec.toml.encode(table)}
+        directory.ensure_kit(site, process, files)
         write_unit_file(site, process, directory.kits_directory)
     for node in site.nodes:
         _write_training_fields(site, directory.kits_directory / node.name / CONFIG_FILE)

@@ -103,7 +103,7 @@ class GatewayProcess(ABC):
             ).list_routes(),
             *LoadLookupRoutes(site, pseudonym_key).list_routes(),
             *AccessRequestRoutes(network, audit, versions, self.copy_removals).list_routes(),
-            *WatchRoutes(network, auditor).list_routes(),
+            *WatchRoutes(network, engine, auditor).list_routes(),
             *FeedbackRoute(site, auditor).list_routes(),
             *ErasureRoute(site, audit).list_routes(),
             *UpgradeRoutes(site, self.read_figures).list_routes(),

@@ -30,6 +30,7 @@ from tenbridge.node.documents.lookups import DocumentLookupService
 from tenbridge.node.documents.restore import RestoreService
 from tenbridge.node.documents.service import DocumentService
 from tenbridge.node.maintenance.audit_copies import AuditCopyService
+from tenbridge.node.maintenance.clock_exchange import ClockExchange
 from tenbridge.node.maintenance.erasure import ErasureService
 from tenbridge.node.maintenance.erasure_pass import Eraser
 from tenbridge.node.maintenance.health import NodeHealth
@@ -144,6 +145,7 @@ async def _run_services(
     PositionService(network, shards, tasks)
     ReadmissionService(network, shards, tasks)
     FeatureLevelService(network, shards, level_file, tasks)
+    ClockExchange(network, shards, level_file, directory, tasks)
     control = SiteControl(network, shards, models, verifier, loss_guard, tasks)
     embedder = RowEmbedder(network, shards, models, worker, directory, settings, budget)
     backfill = Backfill(network, shards, embedder, tasks)

@@ -4,7 +4,7 @@ from typing import Annotated, Any, Literal
 
 from msgspec import Meta, Struct
 
-from tenbridge.protocol.api import MissingReason, RequestBody, SearchRequest
+from tenbridge.protocol.api import MissingReason, Notice, RequestBody, SearchRequest
 
 MAX_EVENT_PAGE_SIZE = 1_000
 
@@ -30,13 +30,23 @@ class WatchDelay(Struct, frozen=True, gc=False):
 
 
 class Watch(Struct, frozen=True):
-    """`created_at` is in seconds since the epoch. A watch is `delayed` while it has `delays`."""
+    """`created_at` is in seconds since the epoch. A watch is `delayed` while it has `delays`.
+
+    Only the response to its creation has `notices`, which are those of the same search.
+    """
 
     watch_id: str
     search: dict[str, Any]
     created_at: float
     status: Literal["current", "delayed"]
     delays: list[WatchDelay]
+    notices: list[Notice] = []
+
+
+class WatchListQuery(RequestBody, frozen=True):
+    """An administrator names the `user` whose watches are listed."""
+
+    user: str | None = None
 
 
 class WatchList(Struct, frozen=True):

@@ -2,6 +2,8 @@
 
 Shard 0 of the asking site stores the watches. One of its gateways, the *poller*, asks every site for the
 matches among the rows that follow a position. A *lane* is the watches that share such a position.
+
+Unless noted, a time is a site's steady time (`node/state/steady_clock.py`).
 """
 
 import hashlib
@@ -14,6 +16,7 @@ from tenbridge.errors import UnavailableError
 from tenbridge.limits import MAX_QUERY_BYTES
 from tenbridge.protocol.audit import QueryOrigin
 from tenbridge.protocol.chunk_ids import get_record_id
+from tenbridge.protocol.feature_levels import gate_field
 from tenbridge.protocol.method import Caller, Empty, Method
 from tenbridge.protocol.policy import ShareFilter, SitePolicy, is_stated_purpose
 from tenbridge.protocol.search import Selection
@@ -32,8 +35,8 @@ MAX_BASELINE_MATCHES = 50_000
 BASELINE_TIME_BYTES = RECORD_DIGEST_BYTES = 8
 # How long a creation waits for the baseline of a site, and for that of a site which is known to fail.
 BASELINE_WAIT_S, FAILING_BASELINE_WAIT_S = 4.0, 0.5
-# A later baseline takes the writes from this long before the end of that wait as new. The clocks within a
-# site may therefore differ by this much.
+# A later baseline takes the writes from this long before the end of that wait as new. It covers the errors of
+# the conversion between the sites' clocks.
 CLOCK_MARGIN_S = 0.25
 _MAX_UPLOAD_BYTES = 4 * 1024 * 1024
 
@@ -61,7 +64,8 @@ class StoredWatch(Struct, frozen=True, kw_only=True, gc=False):
     """`search` is JSON. `sites` is None for all members. `filter_fields` are the metadata fields it tests.
 
     `query_bytes` is the size of its `WatchQuery`. The shard assigns ascending numbers, and skips some after
-    a large query, which bounds the size of a page. `created_at` is by the clock of its leader.
+    a large query, which bounds the size of a page. `created_at` is a Unix time. At feature level 1 it is
+    the steady time too.
     """
 
     watch_id: str
@@ -74,6 +78,11 @@ class StoredWatch(Struct, frozen=True, kw_only=True, gc=False):
     number: int = 0
     created_at: float = 0.0
     failing_sites: frozenset[str] = frozenset()
+    steady_created_at: Annotated[float | None, gate_field(2)] = None
+
+    @property
+    def creation_time(self) -> float:
+        return self.created_at if self.steady_created_at is None else self.steady_created_at
 
     @property
     def has_purpose(self) -> bool:
@@ -112,7 +121,7 @@ class LaneReport(Struct, frozen=True):
 class Match(Struct, frozen=True, array_like=True, gc=False):
     """A record that is not `is_new` has matched since before its watch's start time, and joins the baseline.
 
-    `start_time_ms` is the site's time of the put by which it last started to match, or 0 if that is unknown.
+    `start_time_ms` is the site's time of a write that has ended an earlier match or begun this one, or 0.
     """
 
     number: int
@@ -175,6 +184,8 @@ class WatchPage(Struct, frozen=True):
 
 
 class WatchDeletionRequest(Struct, frozen=True):
+    """An administrator's request has an empty `owner`, which the leader fills in."""
+
     watch_id: str
     owner: str
     key: bytes
@@ -215,7 +226,8 @@ class SiteScanRequest(Struct, frozen=True, array_like=True, forbid_unknown_field
     """`position` is empty for the first row, or from an earlier reply. Without pages, nothing is scanned.
 
     `start_times_ms` makes it the scan for a baseline. It names the watches to scan, and the time of each
-    one's creation by the watched site's clock. `min_policy_revision` is as in `SiteRequest`.
+    one's creation by the watched site's clock. If it is empty, the reply's position follows the last row.
+    `min_policy_revision` is as in `SiteRequest`.
     """
 
     pages: QueryPages
@@ -263,8 +275,21 @@ class Visibility(Struct, frozen=True, array_like=True):
     share_filter: ShareFilter
 
 
+class PastVisibility(Struct, frozen=True, array_like=True):
+    """The policy `end_revision` replaced `visibility` at `end_time_ms`."""
+
+    since_level = 2
+
+    visibility: Visibility
+    end_revision: int
+    end_time_ms: int
+
+
 class ShardScanRequest(Struct, frozen=True, array_like=True):
-    """`visibility` is None for the own site."""
+    """`visibility` is None for the own site, and `history` has the earlier ones, oldest first.
+
+    The caller knows the matches below `known_row_count` that match under all `known_visibilities`.
+    """
 
     pages: QueryPages
     shard: int
@@ -273,6 +298,9 @@ class ShardScanRequest(Struct, frozen=True, array_like=True):
     cursor: ShardCursor
     start_times_ms: dict[int, int] | None
     max_match_count: int
+    history: Annotated[tuple[PastVisibility, ...], gate_field(2)] = ()
+    known_visibilities: Annotated[tuple[Visibility, ...], gate_field(2)] = ()
+    known_row_count: Annotated[int, gate_field(2)] = 0
 
 
 class ShardMatches(Struct, frozen=True, array_like=True):
@@ -286,6 +314,7 @@ class SiteScope(Struct, frozen=True):
 
     policy: SitePolicy
     secret: str
+    has_history: Annotated[bool, gate_field(2, is_ignorable=True)] = False
 
 
 async def call_with_pages(
@@ -333,3 +362,7 @@ SCAN_SHARD = Method(
     "scan_watched_shard", ShardScanRequest, PagedReply[ShardMatches], Caller.OWN_NODE, bulk=True
 )
 READ_SITE_SCOPE = Method("read_site_scope", Empty, SiteScope, Caller.OWN_NODE)
+# Takes a member, and the revision of a `SiteScope`'s policy, which must still be current.
+READ_VISIBILITY_HISTORY = Method(
+    "read_visibility_history", tuple[str, int], tuple[PastVisibility, ...], Caller.OWN_NODE, since_level=2
+)

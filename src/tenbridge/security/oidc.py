@@ -16,6 +16,7 @@ import msgspec
 from tenbridge.clock import read_clock
 from tenbridge.config import OidcConfig, Principal, TokenRole
 from tenbridge.errors import AuthenticationError, ConfigurationError, UnavailableError
+from tenbridge.limits import MAX_RESPONSE_HEADER_BYTES
 from tenbridge.security.tokens import MissingRoleError
 
 logger = logging.getLogger(__name__)
@@ -172,7 +173,9 @@ class OidcVerifier:
     async def _download_key_set(self) -> bytearray:
         async with (
             asyncio.timeout(FETCH_TIMEOUT_S),
-            aiohttp.ClientSession(trust_env=True, middlewares=[_require_https]) as session,
+            aiohttp.ClientSession(
+                trust_env=True, middlewares=[_require_https], max_field_size=MAX_RESPONSE_HEADER_BYTES
+            ) as session,
             session.get(self._config.jwks_url, ssl=self._context) as response,
         ):
             if response.status != 200:

@@ -217,11 +217,12 @@ class RevokeTokenCommand(BaseCommand, tag=22):
 
 
 class AdminCommand(BaseCommand, tag=23):
-    """Yields an encoded `AdminOutcome`."""
+    """Yields an encoded `AdminOutcome`. `time_ms` is the site's steady time."""
 
     key: bytes
     action: AdminAction
     user_digest: _UserDigest = b""
+    time_ms: Annotated[int, gate_field(2)] = 0
 
 
 class CloseSiteCommand(BaseCommand, tag=24):

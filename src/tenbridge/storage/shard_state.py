@@ -93,6 +93,7 @@ from tenbridge.storage.removals import record_private_puts, record_removal
 from tenbridge.storage.row_table import RowTable
 from tenbridge.storage.shard_recovery import ShardRecovery
 from tenbridge.storage.term_history import TermHistory
+from tenbridge.storage.visibility_history import record_policy_change
 from tenbridge.storage.watches import WatchStore
 
 logger = logging.getLogger(__name__)
@@ -262,7 +263,10 @@ class ShardState:
             elif isinstance(command, StoreFeaturesCommand):
                 self.store.write_features(command.rows, {command.backbone_id: command.features})
             elif command is not None:
+                policy = self.control.access.policy
                 result = self._apply_control(command, get_generation(term))
+                time_ms = command.time_ms if isinstance(command, AdminCommand) else 0
+                record_policy_change(self.store, policy, self.control.access.policy, time_ms)
                 self._write_control()
                 is_control_change = True
             self.store.commit(index, term)

@@ -152,6 +152,13 @@ class WatchStore:
     def get_progress(self, lane: Lane) -> LaneProgress:
         return self.progress.get(lane) or LaneProgress(lane)
 
+    def find_owner(self, watch_id: str) -> str:
+        """A deleted watch keeps its owner, so that a retry is recognised. An unknown one has none."""
+        if (watch := self.watches.get(self._numbers.get(watch_id, 0))) is not None:
+            return watch.owner
+        deletion = self._store.read_entry(_DELETED_WATCH + watch_id.encode())
+        return msgspec.msgpack.decode(deletion, type=WatchDeletionRequest).owner if deletion else ""
+
     def list_events(self, owner: str | None, after_sequence: int, limit: int) -> list[tuple[int, OwnedEvent]]:
         start = (max(after_sequence, self.header.expired_sequence) + 1).to_bytes(8)
         prefix = _EVENT if owner is None else _get_owner_prefix(owner)

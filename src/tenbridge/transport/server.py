@@ -13,12 +13,14 @@ from tenbridge.errors import (
     CorruptionError,
     DeadlineExceededError,
     InvalidRequestError,
+    LimitExceededError,
     OverloadedError,
     PermissionDeniedError,
     TenbridgeError,
     UnavailableError,
     UnsupportedMethodError,
 )
+from tenbridge.limits import MAX_FRAME_BYTES
 from tenbridge.protocol.feature_levels import encode_message
 from tenbridge.protocol.method import Identity, Method, classify_caller
 from tenbridge.security.tls import TrustStore
@@ -64,7 +66,11 @@ class IncomingCall:
         return self._call_id in self._connection.calls
 
     def reply(self, message: object) -> None:
-        self._finish_call(REPLY, encode_message(message))
+        """The caller would close the connection, with all its other calls, at a larger frame."""
+        if len(body := encode_message(message)) <= MAX_FRAME_BYTES:
+            self._finish_call(REPLY, body)
+        else:
+            self.fail(LimitExceededError(f"reply of {len(body)} bytes exceeds {MAX_FRAME_BYTES} bytes"))
 
     def fail(self, error: TenbridgeError) -> None:
         self._finish_call(ERROR, encode_error(error))

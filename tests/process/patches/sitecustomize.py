@@ -236,6 +236,23 @@ def advance_wall_clock():
     time.time = lambda: read_time() + 3_600
 
 
+def advance_wall_clock_by_months():
+    """`time.time` is 100 days ahead."""
+    read_time = time.time
+    time.time = lambda: read_time() + 100 * 86_400
+
+
+def fail_watch_scans():
+    """The node's shards cannot be scanned for watches, but serve searches."""
+    from tenbridge.errors import UnavailableError
+    from tenbridge.node.watches.scans import WatchScanService
+
+    async def refuse_scan(*arguments):
+        raise UnavailableError("the shard is down")
+
+    WatchScanService._scan_shard = refuse_scan
+
+
 def set_back_wall_clock():
     """`time.time` is one hour behind."""
     read_time = time.time

@@ -10,7 +10,11 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from tenbridge.audit.origins import SearchAuditor
-from tenbridge.errors import InvalidRequestError
+from tenbridge.clock import read_clock
+from tenbridge.errors import InvalidRequestError, NotFoundError, PermissionDeniedError
+from tenbridge.gateway.search.engine import SearchEngine
+from tenbridge.gateway.search.responses import ResponseBudget
+from tenbridge.gateway.watches.notices import list_notices, reject_wildcards
 from tenbridge.gateway.watches.queries import encode_query
 from tenbridge.gateway.watches.status import describe_watches
 from tenbridge.gateway.writes.bodies import WriteAdmission
@@ -26,6 +30,7 @@ from tenbridge.protocol.watch_api import (
     WatchEvent,
     WatchEventPage,
     WatchList,
+    WatchListQuery,
 )
 from tenbridge.protocol.watches import (
     EventPageQuery,
@@ -44,7 +49,8 @@ MAX_BODY_BYTES = 64 * 1024
 
 
 class WatchRoutes:
-    def __init__(self, network: Network, auditor: SearchAuditor) -> None:
+    def __init__(self, network: Network, engine: SearchEngine, auditor: SearchAuditor) -> None:
+        self._engine = engine
         self._network = network
         self._site = network.get_site(network.identity.site)
         self._auditor = auditor
@@ -63,12 +69,21 @@ class WatchRoutes:
                 response_type=Watch,
                 status=201,
             ),
-            route("GET", "/v1/watches", self._list_watches, "List your watches", response_type=WatchList),
+            route(
+                "GET",
+                "/v1/watches",
+                self._list_watches,
+                "List your watches, or as admin those of a user",
+                roles=("analyst", "admin"),
+                query_type=WatchListQuery,
+                response_type=WatchList,
+            ),
             write_route(
                 "DELETE",
                 "/v1/watches/{watch_id}",
                 self._delete_watch,
-                "Delete your watch",
+                "Delete your watch, or as admin any user's",
+                roles=("analyst", "admin"),
                 response_type=WatchDeletion,
             ),
             route(
@@ -85,6 +100,7 @@ class WatchRoutes:
         async with self._admission.read_request(request, request.path, MAX_BODY_BYTES) as write:
             search = decode_json(write.body, NewWatch).search
         check_size("search.query", search.query, MAX_QUERY_BYTES)
+        reject_wildcards(search)
         owner, sites = get_token(request).name, read_site_filter(search)
         if unknown_sites := sorted((sites or frozenset()) - set(self._list_sites())):
             raise InvalidRequestError(
@@ -106,13 +122,22 @@ class WatchRoutes:
         )
         watch = replace(watch, query_bytes=len(await asyncio.to_thread(encode_query, watch)))
         page = await commit_request(self._site, 0, methods.ADD_WATCH, watch, CALL_TIMEOUT_S)
-        return create_json_response(describe_watches(page, self._list_sites())[0], status=201)
+        notices = await list_notices(
+            search, lambda each: self._engine.search(each, watch.origin, read_clock(), ResponseBudget())
+        )
+        (created,) = describe_watches(page, self._list_sites())
+        return create_json_response(replace(created, notices=notices), status=201)
 
     async def _list_watches(self, request: web.Request) -> web.Response:
+        owner = decode_query(request, WatchListQuery).user or get_token(request).name
+        if owner != get_token(request).name:
+            annotate_request(request, owner=owner)
+            if not _is_admin(request):
+                raise PermissionDeniedError("only an admin may list the watches of another user")
         watches: list[msgspec.Raw] = []
         start_number: int | None = 0
         while start_number is not None:
-            query = WatchPageQuery(get_token(request).name, start_number)
+            query = WatchPageQuery(owner, start_number)
             page = await self._site.call_leader(0, methods.LIST_WATCHES, query, CALL_TIMEOUT_S)
             watches += await asyncio.to_thread(_encode_watches, page, self._list_sites())
             start_number = page.next_number
@@ -122,7 +147,13 @@ class WatchRoutes:
         watch_id = request.match_info["watch_id"][:MAX_ID_BYTES].encode(errors="replace").decode()
         async with self._admission.read_request(request, "/v1/watches", MAX_BODY_BYTES) as write:
             deletion = WatchDeletionRequest(watch_id, get_token(request).name, write.digest)
-        await commit_request(self._site, 0, methods.DELETE_WATCH, deletion, CALL_TIMEOUT_S)
+        commit_deletion = partial(commit_request, self._site, 0, methods.DELETE_WATCH)
+        try:
+            await commit_deletion(deletion, CALL_TIMEOUT_S)
+        except NotFoundError:
+            if not _is_admin(request):
+                raise
+            await commit_deletion(replace(deletion, owner=""), CALL_TIMEOUT_S)
         return create_json_response(WatchDeletion(watch_id))
 
     async def _list_events(self, request: web.Request) -> web.Response:
@@ -140,6 +171,10 @@ class WatchRoutes:
 
     def _list_sites(self) -> list[str]:
         return [site.name for site in self._network.consortium.sites]
+
+
+def _is_admin(request: web.Request) -> bool:
+    return "admin" in get_token(request).list_roles()
 
 
 def _encode_watches(page: WatchPage, sites: list[str]) -> list[msgspec.Raw]:

@@ -2,6 +2,7 @@
 
 A new watch first gets its *baseline*: the records that already match it. It then joins the lane, whose
 position is not ahead of that baseline. So each row is scanned for the baseline, by a poll, or by both.
+The users' baselines take turns, so that one user's broad watches delay no other user's.
 """
 
 import asyncio
@@ -28,6 +29,7 @@ from tenbridge.errors import (
     UnsupportedMethodError,
 )
 from tenbridge.gateway.search.versions import VersionTracker
+from tenbridge.gateway.watches.clock_offset import ClockOffset
 from tenbridge.limits import MAX_ENTRY_BYTES, MAX_ENTRY_ITEMS
 from tenbridge.protocol.api import MissingReason
 from tenbridge.protocol.watch_api import DelayReason
@@ -82,22 +84,27 @@ _Pages = dict[bytes, Callable[[], bytes]]
 
 @dataclass
 class PollerContext:
-    """`leader_offset_s` converts `read_clock` to the time of the leader of shard 0."""
+    """`leader_offset` is that of the clock of the leader of shard 0."""
 
     network: Network
     versions: VersionTracker
     session_id: str
     on_failure_change: Callable[[], None]
-    leader_offset_s: float = 0.0
+    leader_offset: ClockOffset = field(default_factory=ClockOffset)
 
 
 @dataclass
 class _Baseline:
-    """A scan in progress. `lane_position` is the lane's at its start, and `time_ms` the site's time."""
+    """A scan in progress. `time_ms` is the site's time.
+
+    `lane_position` is one that the lane had by the scan's start, after `poll_count` polls.
+    """
 
     watches: dict[int, CompiledWatch]
     page: _Pages
-    lane_position: bytes | None
+    start_times_ms: dict[int, int]
+    lane_position: bytes
+    poll_count: int
     position: bytes = b""
     time_ms: int = 0
     is_complete: bool = False
@@ -120,13 +127,16 @@ class LanePoller:
         self.report = LaneReport(progress.lane, progress.checked_at)
         self._context = context
         self._progress = progress
+        # The watches without a baseline: by ascending number, and by owner, in the order of their turns.
         self._pending: dict[int, CompiledWatch] = {}
+        self._pending_by_owner: dict[str, dict[int, CompiledWatch]] = {}
+        self._stop_number = progress.next_number
         # The watches that have joined, by page index and number, and the unchanged pages.
         self._joined: dict[int, dict[int, CompiledWatch]] = {}
         self._pages: dict[int, _Pages] = {}
-        self._baseline: _Baseline | None = None
-        # Converts `read_clock` to a time that the site's clock has passed. None until the site has answered.
-        self._site_offset_s: float | None = None
+        self._baselines: dict[str, _Baseline] = {}
+        self._poll_count = 0
+        self._site_offset = ClockOffset()
         self._commit_time = self._poll_time = self._baseline_time = -math.inf
         # When the unfinished poll began. It is infinite without one, and None if that is unknown.
         self._scan_start_time: float | None = None if progress.position else math.inf
@@ -136,14 +146,35 @@ class LanePoller:
         """Numbers must ascend."""
         number = watch.stored.number
         if number >= self._progress.next_number:
-            self._pending[number] = watch
+            self._pending[number] = self._pending_by_owner.setdefault(watch.stored.owner, {})[number] = watch
+            self._stop_number = number + 1
             self._has_new_watch.set()
-        elif number not in self._progress.broad_numbers:
-            self._joined.setdefault(number // WATCHES_PER_PAGE, {})[number] = watch
-            self._pages.pop(number // WATCHES_PER_PAGE, None)
+        else:
+            self._add_joined_watch(watch)
+
+    def _add_joined_watch(self, watch: CompiledWatch) -> None:
+        if (number := watch.stored.number) not in self._progress.broad_numbers:
+            index = number // WATCHES_PER_PAGE
+            self._joined.setdefault(index, {})[number] = watch
+            self._pages.pop(index, None)
+
+    def _pop_pending_watch(self, number: int) -> CompiledWatch | None:
+        if (watch := self._pending.pop(number, None)) is not None:
+            del self._pending_by_owner[owner := watch.stored.owner][number]
+            if not self._pending_by_owner[owner]:
+                del self._pending_by_owner[owner]
+                self._baselines.pop(owner, None)
+        return watch
+
+    def _find_next_number(self, joining_numbers: Collection[int] = ()) -> int:
+        """A watch that has joined beyond this number gets another baseline from the next poller."""
+        return next((number for number in self._pending if number not in joining_numbers), self._stop_number)
+
+    def _has_baseline_work(self) -> bool:
+        return bool(self._pending) or self._progress.next_number < self._stop_number
 
     def remove_watch(self, number: int) -> None:
-        self._pending.pop(number, None)
+        self._pop_pending_watch(number)
         if number in self._progress.broad_numbers:
             self._progress = replace(self._progress, broad_numbers=self._progress.broad_numbers - {number})
         index = number // WATCHES_PER_PAGE
@@ -156,7 +187,7 @@ class LanePoller:
         """Alternate between baselines and polls, so that neither delays the other for long."""
         while True:
             self._has_new_watch.clear()
-            if (self._pending or self._baseline) and read_clock() >= self._baseline_time:
+            if self._has_baseline_work() and read_clock() >= self._baseline_time:
                 failure = await self._run_step(self._advance_baseline)
                 self._baseline_time = read_clock() + self._get_interval() if failure else -math.inf
                 self._report_failures(self.report.failure if failure or self._joined else None, failure)
@@ -165,7 +196,7 @@ class LanePoller:
                     self._poll_time = read_clock() + self._get_interval()
                 self._report_failures(failure, self.report.baseline_failure if self._pending else None)
             due_time = min(
-                self._baseline_time if self._pending or self._baseline else math.inf,
+                self._baseline_time if self._has_baseline_work() else math.inf,
                 self._poll_time if self._joined else math.inf,
             )
             if (delay_s := due_time - read_clock()) > 0:
@@ -178,7 +209,7 @@ class LanePoller:
             await step()
         except TenbridgeError as error:
             logger.debug("polling site=%s failed: %s", self.report.lane.site, error)
-            self._site_offset_s = None
+            self._site_offset = ClockOffset()
             return _REASONS_BY_CODE.get(error.code, "incomplete")
         return None
 
@@ -193,13 +224,14 @@ class LanePoller:
     async def _poll_site(self) -> None:
         start_time = read_clock()
         contents: _Pages = {}
-        for index, watches in self._joined.items():
+        for index, watches in sorted(self._joined.items()):
             if index not in self._pages:
-                self._pages[index] = _create_page(watches.values())
+                self._pages[index] = _create_page([watches[number] for number in sorted(watches)])
             contents |= self._pages[index]
         scan = await self._scan_site(contents, self._progress.position)
         await self._commit_matches(scan.matches)
         self._progress = replace(self._progress, position=scan.position)
+        self._poll_count += 1
         if self._scan_start_time is not None:
             self._scan_start_time = min(self._scan_start_time, start_time)
             if scan.is_complete:
@@ -212,38 +244,51 @@ class LanePoller:
             self._commit_time = read_clock()
 
     async def _advance_baseline(self) -> None:
-        """Scan one step. The first needs the site's time."""
-        site_offset_s = self._site_offset_s
-        if site_offset_s is None:
-            site_offset_s = (await self._scan_site({}, b"")).time - read_clock()
-        if (baseline := self._baseline) is None or not (baseline.position or baseline.is_complete):
-            stop_number = next(iter(self._pending), 0) + WATCHES_PER_PAGE
-            if not (watches := dict(takewhile(lambda item: item[0] < stop_number, self._pending.items()))):
-                self._baseline = None
-                return
-            lane_position = self._progress.position if self._joined else None
-            baseline = self._baseline = _Baseline(watches, _create_page(watches.values()), lane_position)
+        """Scan one step for the owner whose turn it is."""
+        if (next_number := self._find_next_number()) > self._progress.next_number:
+            await self._commit_update(replace(self._progress, next_number=next_number))
+            self._progress = replace(self._progress, next_number=next_number)
+        if (owner := next(iter(self._pending_by_owner), None)) is None:
+            return
+        pending = self._pending_by_owner[owner] = self._pending_by_owner.pop(owner)
+        if (baseline := self._baselines.get(owner)) is None:
+            baseline = await self._create_baseline(pending)
         if not baseline.is_complete:
-            offset_s = site_offset_s - self._context.leader_offset_s - CLOCK_MARGIN_S
-            site = self.report.lane.site
             start_times_ms = {
-                number: max(
-                    0,
-                    round((watch.stored.created_at + watch.stored.get_baseline_wait(site) + offset_s) * 1000),
-                )
-                for number, watch in baseline.watches.items()
+                number: baseline.start_times_ms[number]
+                for number in baseline.watches
                 if number not in baseline.broad_numbers
             }
             scan = await self._scan_site(baseline.page, baseline.position, start_times_ms)
             _extend_baseline(baseline, scan, list(start_times_ms))
+            if owner in self._pending_by_owner:
+                self._baselines[owner] = baseline
+        await self._commit_matches(baseline.new_matches)
+        baseline.new_matches = []
         if baseline.is_complete:
             await self._join_lane(baseline)
-            self._baseline = None
+            self._baselines.pop(owner, None)
+
+    async def _create_baseline(self, pending: dict[int, CompiledWatch]) -> _Baseline:
+        """The start times use the bounds that make them early, so that no delay can lose an event."""
+        stop_number = next(iter(pending)) + WATCHES_PER_PAGE
+        watches = dict(takewhile(lambda item: item[0] < stop_number, pending.items()))
+        page = _create_page(watches.values())
+        if not (self._joined or self._baselines):
+            self._progress = replace(self._progress, position=(await self._scan_site(page, b"", {})).position)
+            self._scan_start_time = None
+        if self._site_offset.uncertainty_s > CLOCK_MARGIN_S:
+            await self._scan_site({}, b"")
+        offset_s = self._site_offset.min_s - self._context.leader_offset.max_s - CLOCK_MARGIN_S
+        site = self.report.lane.site
+        start_times_ms = {
+            number: max(0, round((stored.creation_time + stored.get_baseline_wait(site) + offset_s) * 1000))
+            for number, (stored, _, _) in watches.items()
+        }
+        return _Baseline(watches, page, start_times_ms, self._progress.position, self._poll_count)
 
     async def _join_lane(self, baseline: _Baseline) -> None:
         """Polls may have passed the baseline's rows meanwhile, so the lane returns to `lane_position`."""
-        position = baseline.position if baseline.lane_position is None else baseline.lane_position
-        await self._commit_matches(baseline.new_matches)
         baselines: dict[int, bytes] = {}
         for number, digests in baseline.digests.items():
             if sum(map(len, baselines.values())) >= MAX_ENTRY_BYTES // 2:
@@ -252,20 +297,22 @@ class LanePoller:
             baselines[number] = encode_baseline(baseline.time_ms, digests)
         progress = replace(
             self._progress,
-            position=position,
-            next_number=max(baseline.watches) + 1,
+            position=baseline.lane_position,
+            next_number=self._find_next_number(baseline.watches),
             broad_numbers=self._progress.broad_numbers | baseline.broad_numbers,
         )
         await self._commit_update(progress, baselines=baselines)
-        if position != self._progress.position:
+        if baseline.lane_position != self._progress.position:
             self._scan_start_time = None
-        self._progress = progress
-        for number in baseline.watches:
-            if watch := self._pending.pop(number, None):
-                self.add_watch(watch)
+        self._progress, self._poll_count = progress, baseline.poll_count
+        for other in self._baselines.values():
+            if other.poll_count > baseline.poll_count:
+                other.lane_position, other.poll_count = baseline.lane_position, baseline.poll_count
+        for watch in filter(None, map(self._pop_pending_watch, baseline.watches)):
+            self._add_joined_watch(watch)
 
     def _record_check(self, start_time: float) -> None:
-        checked_at = start_time + self._context.leader_offset_s
+        checked_at = start_time + self._context.leader_offset.min_s
         self._progress = replace(self._progress, checked_at=checked_at)
         self.report = replace(self.report, checked_at=checked_at)
 
@@ -280,12 +327,15 @@ class LanePoller:
         async def call_site(pages: QueryPages) -> PagedReply[SiteScan]:
             request = SiteScanRequest(pages, position, start_times_ms, min_revision)
             is_connected = any(peer.is_connected for peer in site.serving_peers)
-            return await site.call_any(
+            send_time = read_clock()
+            reply = await site.call_any(
                 SCAN_SITE, request, CALL_TIMEOUT_S if is_connected else CONNECT_TIMEOUT_S
             )
+            if reply.result is not None:
+                self._site_offset.add_reading(reply.result.time, send_time, read_clock())
+            return reply
 
         scan = await call_with_pages(call_site, contents)
-        self._site_offset_s = scan.time - read_clock()
         self.report = replace(self.report, released_fields=scan.released_fields)
         return scan
 

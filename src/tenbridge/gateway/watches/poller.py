@@ -64,8 +64,8 @@ class _Session:
             self.context.session_id, self.next_number, self.deletion_count, reports, has_webhook
         )
 
-    async def apply_reply(self, reply: PollerReply) -> None:
-        self.context.leader_offset_s = reply.time - read_clock()
+    async def apply_reply(self, reply: PollerReply, send_time: float) -> None:
+        self.context.leader_offset.add_reading(reply.time, send_time, read_clock())
         for watch in await asyncio.to_thread(_compile_watches, reply.watches) if reply.watches else ():
             self._watches[watch.stored.number] = watch
             for lane, (poller, _) in self._lanes.items():
@@ -120,6 +120,7 @@ class WatchPoller:
         self._wake_event.clear()
         session, has_webhook = self._session, self._webhook.is_configured
         request = session.create_request(has_webhook) if session else PollerRequest(has_webhook=has_webhook)
+        send_time = read_clock()
         reply = await self._site.call_leader(0, SYNC_POLLER, request, CALL_TIMEOUT_S)
         if reply.session_id != request.session_id:
             self._end_session()
@@ -129,7 +130,7 @@ class WatchPoller:
         next_number = reply.next_number
         if self._session is not None:
             try:
-                await self._session.apply_reply(reply)
+                await self._session.apply_reply(reply, send_time)
             except BaseException:
                 self._end_session()
                 raise

@@ -26,7 +26,7 @@ def encode_query(watch: StoredWatch) -> bytes:
             "other words only rank documents, so every document would match"
         )
     selection = create_selection(search) or Selection()
-    # Other readings give only notices, and a watch has none.
+    # Other readings give only the notices of a search.
     selection = replace(
         selection, group_by_case=False, possible_phrases=(), possible_clauses=(), possible_identifiers=()
     )

@@ -34,6 +34,10 @@ def _describe_watch(
         for progress, report in lanes
         if watch.is_in_lane(progress.lane) and (delay := _find_delay(watch, progress, report, now, max_age_s))
     ]
+    former_members = sorted((watch.sites or frozenset()) - {progress.lane.site for progress, _ in lanes})
+    delays += [
+        WatchDelay(site, "unreachable", round(now - watch.creation_time, 1)) for site in former_members
+    ]
     search = msgspec.json.decode(watch.search)
     return Watch(watch.watch_id, search, watch.created_at, "delayed" if delays else "current", delays)
 
@@ -41,7 +45,7 @@ def _describe_watch(
 def _find_delay(
     watch: StoredWatch, progress: LaneProgress, report: LaneReport, now: float, max_age_s: float
 ) -> WatchDelay | None:
-    checked_at = watch.created_at
+    checked_at = watch.creation_time
     reason: DelayReason | None
     if watch.number >= progress.next_number:
         reason = report.baseline_failure or "catching_up"

@@ -14,6 +14,7 @@ from prometheus_client import CollectorRegistry, Counter
 from tenbridge.clock import read_clock
 from tenbridge.config import WebhookConfig
 from tenbridge.errors import TenbridgeError, UnavailableError
+from tenbridge.limits import MAX_RESPONSE_HEADER_BYTES
 from tenbridge.protocol.watch_api import WebhookBody
 from tenbridge.protocol.watches import ACKNOWLEDGE_EVENTS, LIST_WATCH_EVENTS, EventPageQuery
 from tenbridge.service import TaskSet
@@ -41,14 +42,16 @@ async def post_body(config: WebhookConfig, body: bytes) -> None:
     try:
         context = await asyncio.to_thread(ssl.create_default_context, cafile=config.ca_file)
         async with (
-            aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(TIMEOUT_S)) as session,
+            aiohttp.ClientSession(
+                timeout=aiohttp.ClientTimeout(TIMEOUT_S), max_field_size=MAX_RESPONSE_HEADER_BYTES
+            ) as session,
             session.post(
                 config.url, data=body, headers=headers, allow_redirects=False, ssl=context
             ) as response,
         ):
             if not 200 <= response.status < 300:
                 raise UnavailableError(f"the webhook answered with status={response.status}")
-    except (aiohttp.ClientError, OSError) as error:
+    except (aiohttp.ClientError, OSError, ValueError) as error:
         raise UnavailableError(f"the webhook request failed with {type(error).__name__}") from error
 
 

@@ -2,7 +2,6 @@
 
 import asyncio
 import hashlib
-import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AsyncExitStack, contextmanager
@@ -202,7 +201,7 @@ class DocumentService:
             request.if_exists,
             removes_pairs=True,
             cancellation_key=request.cancellation_key,
-            time_ms=time.time_ns() // 1_000_000,
+            time_ms=self._shards.clock.read_time_ms(),
             user_digest=get_user_digest(replica, request.origin),
         )
 

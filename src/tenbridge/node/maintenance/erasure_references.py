@@ -4,7 +4,6 @@ Later commands and reads depend on them, so the removal is a log entry and all r
 """
 
 import asyncio
-import time
 from collections.abc import Mapping
 
 from tenbridge.node.state.shards import LocalShards
@@ -30,7 +29,9 @@ class ReferenceEraser:
         for shard, log_index in log_indexes.items():
             replica = self._shards.replicas[shard]
             has_pairs = await asyncio.to_thread(replica.state.store.has_outdated_pairs, log_index)
-            has_expired_events = replica.state.watches.create_expiry_command(time.time()) is not None
+            has_expired_events = (
+                replica.state.watches.create_expiry_command(self._shards.clock.read_wall_time()) is not None
+            )
             if has_pairs or has_expired_events or replica.state.access_requests.list_erasable_requests():
                 start_key: bytes | None = b""
                 while start_key is not None:
@@ -43,6 +44,6 @@ class ReferenceEraser:
         self, caller: Identity, request: EraseReferencesRequest
     ) -> EraseReferencesReply:
         replica = self._shards.get_replica(request.shard)
-        await expire_events(replica)
+        await expire_events(replica, self._shards.clock)
         command = EraseReferencesCommand(request.log_index, request.start_key)
         return EraseReferencesReply(await replica.commit_command(command))

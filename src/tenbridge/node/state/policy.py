@@ -153,7 +153,8 @@ class PolicyService:
                 await require_chunk_links(self._site)
         replica = self._shards.get_replica(0)
         await prepare_key(replica, request.key, request.origin, [0])
-        command = AdminCommand(request.key, request.action, get_user_digest(replica, request.origin))
+        time_ms = self._shards.clock.read_time_ms() if replica.state.store.feature_level >= 2 else 0
+        command = AdminCommand(request.key, request.action, get_user_digest(replica, request.origin), time_ms)
         outcome = await replica.commit_command(command, barrier=True)
         if is_reopening:
             # A replica that crashes before its flush reports the closure to `replace`.

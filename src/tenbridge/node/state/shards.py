@@ -23,6 +23,7 @@ from tenbridge.index.version_index import VersionIndex
 from tenbridge.node.state.generation import SiteGeneration
 from tenbridge.node.state.log_tail import LogTail, summarize_log_tail
 from tenbridge.node.state.snapshot import NodeSnapshot, ReplicaSnapshot
+from tenbridge.node.state.steady_clock import SteadyClock
 from tenbridge.protocol.configuration import ReplicaState
 from tenbridge.protocol.data_loss import EntryId
 from tenbridge.protocol.feature_levels import require_finalised_level
@@ -242,6 +243,7 @@ class LocalShards:
         self.record: RolloutRecord | None = None
         self.signed_record: Signed | None = None
         self.policy = SitePolicy()
+        self.clock = SteadyClock()
         # By gateway, the `private_revision` of its last position report.
         self.private_revisions: dict[str, int] = {}
         self.is_restart_needed = False

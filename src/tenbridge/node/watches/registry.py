@@ -2,7 +2,7 @@
 
 import asyncio
 import secrets
-import time
+from collections import Counter
 from contextlib import suppress
 from itertools import islice
 
@@ -12,7 +12,9 @@ from tenbridge.clock import read_clock
 from tenbridge.errors import ConflictError, LimitExceededError
 from tenbridge.node.state.shards import LocalShards, ShardReplica
 from tenbridge.node.watches.expiry import expire_events
+from tenbridge.node.watches.selection import PollerFailures
 from tenbridge.protocol import watches as methods
+from tenbridge.protocol.clocks import EXCHANGE_CLOCKS
 from tenbridge.protocol.method import Empty, Identity
 from tenbridge.protocol.watch_api import OwnedEvent
 from tenbridge.protocol.watches import (
@@ -44,6 +46,7 @@ from tenbridge.transport.network import Network
 # Another gateway takes over from a poller that has been silent for this long.
 POLLER_TIMEOUT_S = 8.0
 WATCHES_PER_LIST_PAGE = 2_000
+SEARCH_BYTES_PER_LIST_PAGE = 2 * 1024 * 1024
 EXPIRY_INTERVAL_S = 60.0
 
 
@@ -54,6 +57,9 @@ class WatchRegistry:
         self._reports: dict[Lane, LaneReport] = {}
         # The term in which this node last heard from the poller, or else began to wait for it, and when.
         self._poller_contact = (-1, 0.0)
+        self._poller_failures = PollerFailures()
+        # The ids of the watches whose creation may still be refused, with the number of waiting requests.
+        self._undecided_ids: Counter[str] = Counter()
         self._changed = asyncio.Event()
         if 0 in shards.replicas:
             # An idle poller may still wait at a former leader.
@@ -77,11 +83,22 @@ class WatchRegistry:
         return self._replica.state.watches
 
     async def _add_watch(self, caller: Identity, watch: StoredWatch) -> WatchPage:
+        self._undecided_ids += Counter([watch.watch_id])
+        try:
+            return await self._decide_creation(caller, watch)
+        finally:
+            self._undecided_ids -= Counter([watch.watch_id])
+            self._notify_waiters()
+
+    async def _decide_creation(self, caller: Identity, watch: StoredWatch) -> WatchPage:
         """Return once every site has the baseline, or will tell the later writes by their times."""
         lanes = [Lane(site.name, watch.has_purpose) for site in self._network.consortium.sites]
         lanes = list(filter(watch.is_in_lane, lanes))
         failing_sites = frozenset(lane.site for lane in lanes if self._is_failing(lane))
-        watch = replace(watch, created_at=time.time(), failing_sites=failing_sites)
+        clock = self._shards.clock
+        watch = replace(watch, created_at=clock.read_wall_time(), failing_sites=failing_sites)
+        if self._replica.state.store.feature_level >= EXCHANGE_CLOCKS.since_level:
+            watch = replace(watch, steady_created_at=clock.read_time())
         number = await self._commit_command(caller, AddWatchCommand(watch))
         # A retry waits as long as the first attempt would have.
         watch, start_time = self._store.watches.get(number, watch), read_clock()
@@ -106,11 +123,19 @@ class WatchRegistry:
         return report is not None and bool(report.failure or report.baseline_failure)
 
     async def _delete_watch(self, caller: Identity, request: WatchDeletionRequest) -> Empty:
+        if not request.owner:
+            await self._confirm_state(caller)
+            request = replace(request, owner=self._store.find_owner(request.watch_id))
         await self._commit_command(caller, DeleteWatchCommand(request))
         return Empty()
 
     async def _update_lane(self, caller: Identity, update: LaneUpdate) -> Empty:
-        await self._commit_command(caller, UpdateLaneCommand(update, time.time()))
+        """A watch gives no event while its creation may be refused."""
+        watches = filter(None, map(self._store.watches.get, {match.number for match in update.matches}))
+        watch_ids = {watch.watch_id for watch in watches}
+        while not watch_ids.isdisjoint(self._undecided_ids):
+            await self._changed.wait()
+        await self._commit_command(caller, UpdateLaneCommand(update, self._shards.clock.read_wall_time()))
         return Empty()
 
     async def _acknowledge_events(self, caller: Identity, sequence: int) -> Empty:
@@ -125,13 +150,18 @@ class WatchRegistry:
             for each in store.watches.values()
             if each.number >= query.start_number and each.owner == query.owner
         )
-        watches = list(islice(owned, WATCHES_PER_LIST_PAGE + 1))
-        next_number = watches.pop().number if len(watches) > WATCHES_PER_LIST_PAGE else None
-        return self._create_page(watches, next_number)
+        watches: list[StoredWatch] = []
+        size = 0
+        for watch in owned:
+            if len(watches) == WATCHES_PER_LIST_PAGE or size >= SEARCH_BYTES_PER_LIST_PAGE:
+                return self._create_page(watches, watch.number)
+            watches.append(watch)
+            size += len(watch.search)
+        return self._create_page(watches, None)
 
     def _create_page(self, watches: list[StoredWatch], next_number: int | None) -> WatchPage:
         progress, reports = [*self._store.progress.values()], [*self._reports.values()]
-        return WatchPage(watches, next_number, progress, reports, time.time())
+        return WatchPage(watches, next_number, progress, reports, self._shards.clock.read_time())
 
     async def _list_events(self, caller: Identity, query: EventPageQuery) -> list[tuple[int, OwnedEvent]]:
         await self._confirm_state(caller)
@@ -141,7 +171,7 @@ class WatchRegistry:
 
     async def _expire_events(self) -> None:
         if self._replica.log.is_leader:
-            await expire_events(self._replica)
+            await expire_events(self._replica, self._shards.clock)
 
     async def _await_watch(self, caller: Identity, number: int) -> Empty:
         while self._store.header.next_number <= number:
@@ -156,21 +186,31 @@ class WatchRegistry:
         ):
             # A restore may yet import watches, which would not end the caller's wait.
             is_idle = self._replica.record is not None and not self._replica.state.recovery.refuses_writes
-            return PollerReply(leader=name, time=time.time(), next_number=header.next_number, is_idle=is_idle)
+            return PollerReply(
+                leader=name,
+                time=self._shards.clock.read_time(),
+                next_number=header.next_number,
+                is_idle=is_idle,
+            )
         await self._confirm_state(caller)
         is_new_session = not request.session_id or request.session_id != self._store.session_id
-        if is_new_session and not self._may_take_over(caller.name):
-            return PollerReply(leader=name, time=time.time(), next_number=self._store.header.next_number)
+        if is_new_session and not self._may_take_over(caller.name, request.has_webhook):
+            return PollerReply(
+                leader=name, time=self._shards.clock.read_time(), next_number=self._store.header.next_number
+            )
         self._poller_contact = (self._replica.state.applied_term, read_clock())
         if is_new_session:
             request = PollerRequest(secrets.token_hex(8))
             await self._commit_command(caller, StartPollerCommand(caller.name, request.session_id))
         self._reports = {report.lane: report for report in request.reports}
         store, header = self._store, self._store.header
+        self._poller_failures.record_reports(
+            caller.name, request.reports, header.delivered_sequence, header.last_sequence, read_clock()
+        )
         numbers = range(max(request.next_number, next(iter(store.watches), 0)), header.next_number)
         return PollerReply(
             leader=name,
-            time=time.time(),
+            time=self._shards.clock.read_time(),
             next_number=header.next_number,
             session_id=request.session_id,
             watches=list(islice(filter(None, map(store.watches.get, numbers)), WATCHES_PER_PAGE)),
@@ -180,12 +220,14 @@ class WatchRegistry:
             has_undelivered_events=header.delivered_sequence < header.last_sequence,
         )
 
-    def _may_take_over(self, gateway: str) -> bool:
+    def _may_take_over(self, gateway: str, has_webhook: bool) -> bool:
         if not self._store.session_id or self._store.header.poller == gateway:
             return True
         if self._poller_contact[0] != self._replica.state.applied_term:
             self._poller_contact = (self._replica.state.applied_term, read_clock())
-        return read_clock() - self._poller_contact[1] > POLLER_TIMEOUT_S
+            return False
+        is_silent = read_clock() - self._poller_contact[1] > POLLER_TIMEOUT_S
+        return is_silent or self._poller_failures.may_do_better(gateway, has_webhook, read_clock())
 
     def _require_intact_state(self, caller: Identity) -> None:
         """A shard that awaits its restore may lack watches, so it refuses reads too."""

@@ -1,0 +1,33 @@
+# Watches without wall clocks, and the history of a match
+
+A bank that answers late must say which of its matches began after a watch's creation. That needs one order of the creation, the bank's puts and its policy changes.
+
+## The clock
+
+| Option | Why not |
+|---|---|
+| Wall clocks | One step of one node's clock reorders puts. The guarantees say that clocks need not agree. |
+| The bank's log positions | They order one shard only, and nothing relates them to a creation that the bank did not hear of |
+| Treat all matches of a late baseline as new | Up to 50,000 false events per watch |
+| A clock in each shard's log | Shards without writes drift apart, and a policy change is in shard 0 |
+| **One steady time per site** | |
+
+These were rejected by reasoning. The steady time starts at the median of the nodes' wall clocks, and then follows the fastest monotonic clock. The nodes exchange it every 5 s, so they differ by
+10 ms at the largest permitted drift, plus a message's delay. A node saves its offset with the host's boot id. A wall clock only measures the downtime when all nodes of a site reboot together.
+
+The poller converts between two sites' times with intervals: a reply that was sent at `s` and received at `r` bounds the offset by both. Readings intersect, widened by the drift, so a late reply changes nothing.
+It uses the bound that dates a creation early. An error can then give an event for a document that started to match during the creation, and cannot lose one.
+
+## The history
+
+A known match gives an event only on evidence that a write has ended it: a tombstone, or a version that failed under the policy of its time, after one that did not.
+Shard 0 keeps the last 64 changes of share filters and released fields for that.
+
+The first version keyed the cache of long walks by the query itself, which is not hashable, and treated up to seven rows after a rescan's known range as known. The process tests showed both.
+
+## What remains
+
+- **An erasure before the next poll** removes the evidence. No fix is possible for an erasure with a receipt or a deadline: a history in which the middle version matched, and one in which it did not, must leave the same bytes,
+  or the erased text could be tested by guessing. The bank cannot evaluate the watches earlier, because it may not have received them. The same holds once a version has expired, after 131,072 further rows of its shard.
+- An old match that a policy hides when a late baseline is taken gives one event when it is revealed.
+- A bank that joins later gives no event for the documents that it had before a watch's creation.
