@@ -79,3 +79,9 @@ def test_expired_restriction_stays(gateway):
 @pytest.mark.parametrize("gateway", [b"", b"fals"], indirect=True)
 def test_damaged_copy_does_not_rank_densely(gateway):
     check_refusal(gateway)
+
+
+@pytest.mark.parametrize("gateway", [b"fals"], indirect=True)
+def test_damaged_copy_may_have_held_a_restriction_that_a_closed_site_has_lost(gateway):
+    gateway.replies.put_nowait(SitePolicy(closed_reason="data loss"))
+    assert not gateway.allows_terms(60)

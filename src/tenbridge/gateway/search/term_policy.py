@@ -34,7 +34,9 @@ class TermPolicy:
         self._site = site
         self._path = directory / "send-terms"
         self._renewed = asyncio.Event()
-        self._is_restricted = self._path.exists() and self._path.read_bytes() == _FILE_CONTENTS[False]
+        content = self._path.read_bytes() if self._path.exists() else _FILE_CONTENTS[True]
+        self._is_restricted = content == _FILE_CONTENTS[False]
+        self._is_copy_damaged = content not in _FILE_CONTENTS.values()
         self._expiry_time = -math.inf
         self._saved_value: bool | None = None
         tasks.run_periodically(
@@ -65,8 +67,9 @@ class TermPolicy:
         policy = await self._site.call_any(READ_POLICY, Empty(), READ_TIMEOUT_S, 0)
         # A site that lost data may also have lost a restriction, which therefore stays until it is reopened.
         self._is_restricted = not policy.send_terms or (
-            self._is_restricted and policy.closed_reason is not None
+            (self._is_restricted or self._is_copy_damaged) and policy.closed_reason is not None
         )
+        self._is_copy_damaged = False
         self._expiry_time = send_time + MAX_COPY_AGE_S
         self._renewed.set()
         self._renewed.clear()
