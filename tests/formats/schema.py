@@ -43,7 +43,7 @@ UNSHARED_MODULES = tuple(
     for name in """
     __main__ _native cli client cluster config encoder fanout index integrations loading screening terms web
     coordinator.__main__ coordinator.round_driver replication.replica rollout.state security.oidc
-    gateway.__main__ gateway.parsing gateway.processes gateway.search
+    gateway.__main__ gateway.parsing gateway.processes gateway.routes.documents gateway.search
     node.__main__ node.builds node.search node.worker
     training.evaluation training.jobs training.quorum training.release_gate training.samples
     """.split()  # noqa: SIM905

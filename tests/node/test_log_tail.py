@@ -46,7 +46,7 @@ def test_reopening_is_acknowledged_after_a_majority_has_flushed_it(tmp_path):
     site.entry.shard_count = 1
     site.entry.get_replica_nodes.return_value = [SimpleNamespace(name=name) for name in "abc"]
     replica = Mock(commit_command=AsyncMock(return_value=msgspec.msgpack.encode(AdminOutcome())))
-    replica.state.control.access.policy.revision = 2
+    replica.state.control.access.policy.revision, replica.state.store.feature_level = 2, 1
     network, shards = Mock(get_site=lambda _: site), Mock(get_replica=lambda _: replica)
     service = PolicyService(network, shards, tmp_path, Mock())
     service._require_announced_restore = service._require_finished_imports = AsyncMock()
