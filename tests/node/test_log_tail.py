@@ -40,7 +40,8 @@ def test_tail_reports_its_last_loss_and_record(
     assert (tail.loss_index, tail.record_generation) == (expected_loss_index, expected_record_generation)
 
 
-def test_reopening_is_acknowledged_after_a_majority_has_flushed_it(tmp_path):
+def test_reopening_is_acknowledged_after_a_majority_has_flushed_it(tmp_path, monkeypatch):
+    monkeypatch.setattr("tenbridge.node.state.policy.prepare_key", AsyncMock())
     replies = [{"a": 2}, {"a": 2, "b": 1, "c": 1}, {"a": 2, "b": 2}]
     site = Mock(peers=[], call_all=AsyncMock(side_effect=replies), call_leader=AsyncMock())
     site.entry.shard_count = 1
