@@ -15,3 +15,6 @@
 Requests to nodes have a new field, `origin`, which a node of 0.2.0 ignores.
 
 **Tests.** `test_cancelled_write_is_refused`, `test_cancellation_finds_the_key_as_clients_send_it` and `test_cancelled_write_deletes_no_legacy_chunk` in `tests/records/test_write_outcomes.py`.
+
+**More than 10,000 pairs,** found by a tester afterwards. A cancellation used up only the keys of that many. The leader now checks the cancellation key before it proposes pairs, and the numbered keys follow all that it has proposed.
+The test is `test_cancellation_covers_more_pairs_than_it_names`.

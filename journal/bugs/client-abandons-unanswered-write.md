@@ -23,3 +23,11 @@ but one dead shard would then stop the client's deletes in all others. A deadlin
 
 **Two gaps in the first fix,** found by a tester. The client skipped a line with a byte order mark when it listed a write's records; now any line that it cannot read conflicts with every write.
 It also gave up a cancellation at the first gateway of 0.2.0, which refuses that of a single record; now it tries every URL. If all of them run 0.2.0, it only logs a warning.
+
+A write directly after `task.cancel()` overtook the cancelled task, which records its abandoned write only as it ends. A call now waits for such tasks.
+
+**Policy, tokens and nodes.** These changes are cancelled in the same way, since a late one could release a field again. Shard 0 accepts that cancellation while it awaits a restore, and the route
+works without the audit disk; otherwise a pending cancellation could prevent a reopening, a block or a revocation.
+
+**Still open.** Feedback, watches and access decisions cannot be cancelled. The last two keep their own keys or none, so each needs a further log command; that was not built.
+The expected failure is `test_failed_feedback_is_cancelled` in `tests/client/test_abandoned_writes.py`.

@@ -17,3 +17,5 @@ A result holds a digest of its user, and another user's repetition counts as exp
 **Cost.** 11 bytes per stored key. One log entry per shard and minute under writes, which one write waits for. The time during which all replicas of a shard are down is not counted.
 
 **Tests.** `tests/node/test_key_clock.py`, and `test_key_of_another_user_is_not_acknowledged_without_effect` in `tests/records/test_write_outcomes.py`.
+
+A tester then found that feedback counted as still in effect after the opposite mark. The check now compares the mark (`test_late_retry_of_feedback_fails_after_the_opposite_mark` in `tests/storage/test_expired_keys.py`).

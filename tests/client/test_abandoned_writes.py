@@ -103,6 +103,17 @@ def test_other_records_wait_only_for_many_abandoned_writes(start_server, create_
     assert server.cancelled_keys == [get_key(server.requests[0])]
 
 
+def test_failed_policy_change_is_cancelled_before_the_next(start_server, create_client):
+    server = start_server(TIMEOUT, TIMEOUT, (409, {"code": "conflict"}))
+    client, server.cancelled_keys = create_client(server, **NO_RETRIES), None
+    with pytest.raises(UnavailableError):
+        client.change_policy(serve_foreign=True)
+    server.cancelled_keys = []
+    with pytest.raises(ConflictError):
+        client.revoke_token("name")
+    assert server.cancelled_keys == [get_key(server.requests[0])]
+
+
 @pytest.mark.parametrize("writes_again", [False, True])
 def test_write_of_a_cancelled_task_is_cancelled(start_server, credentials, writes_again):
     release_event = threading.Event()
@@ -113,13 +124,12 @@ def test_write_of_a_cancelled_task_is_cancelled(start_server, credentials, write
             task = asyncio.create_task(client.put_document("a", "text"))
             await wait_until(lambda: len(server.replies) == 1)
             task.cancel()
-            await asyncio.gather(task, return_exceptions=True)
-            release_event.set()
             if writes_again:
                 await client.delete_document("a")
                 assert server.cancelled_keys
 
     asyncio.run(run())
+    release_event.set()
     assert server.cancelled_keys == [get_key(server.requests[0])]
 
 
@@ -137,3 +147,13 @@ def test_cancellation_passes_a_gateway_that_does_not_support_it(start_server, cr
     with pytest.raises(UnavailableError):
         create_client(former, upgraded, **NO_RETRIES).put_document("a", "text")
     assert upgraded.cancelled_keys == [get_key(former.requests[0])]
+
+
+@pytest.mark.xfail(
+    reason="feedback, watches and decisions have no cancellation", raises=AssertionError, strict=True
+)
+def test_failed_feedback_is_cancelled(start_server, create_client):
+    server = start_server(TIMEOUT)
+    with pytest.raises(UnavailableError):
+        create_client(server, **NO_RETRIES).send_feedback("query", "a", True)
+    assert server.cancelled_keys == [get_key(server.requests[0])]

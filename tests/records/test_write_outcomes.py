@@ -11,11 +11,13 @@ import httpx
 import pytest
 
 from tenbridge.config import GatewayConfig
-from tenbridge.errors import ConflictError
+from tenbridge.errors import ConflictError, PermissionDeniedError
 from tenbridge.gateway.writes.bodies import WriteRequest, hash_request
 from tenbridge.gateway.writes.calls import commit_request
 from tenbridge.gateway.writes.legacy_chunks import LegacyChunkCleanup
+from tenbridge.limits import MAX_ENTRY_ITEMS
 from tenbridge.protocol.api import CancellationRequest
+from tenbridge.protocol.documents import ADD_TRAINING_PAIRS, AddPairsRequest, TrainingPair, compute_shard
 from tests.process.support import create_network
 from tests.records.support import create_legacy_lines
 from tests.support.commands import run_command
@@ -164,3 +166,46 @@ def test_refusal_of_a_file_path_agrees_with_the_other_attempts(cluster, loader, 
     loader.put_document("outcome/8", "later")
     assert send_deletion(b"refused") == 409
     assert read_texts(loader, "outcome/8") == ["later"]
+
+
+def test_cancelled_change_of_the_policy_or_a_token_is_refused(cluster, loader):
+    admin, secret = cluster.create_client(role="admin"), cluster.state.get_site("site-00").tokens["admin"]
+    admin.create_token("kept", "analyst")
+    policy = admin.get_policy()
+    for method, path, body in [
+        ("PATCH", "/v1/policy", b'{"serve_foreign": false}'),
+        ("POST", "/v1/tokens", b'{"name": "late", "role": "analyst"}'),
+        ("DELETE", "/v1/tokens/kept", b""),
+    ]:
+        with pytest.raises(PermissionDeniedError):
+            cancel_write(loader, path, body, "cancelled")
+        cancel_write(admin, path, body, "cancelled")
+        assert send_write(cluster, method, path, body, b"cancelled", secret) == 409
+    states = {each.name: each.state for each in admin.list_tokens()}
+    assert (admin.get_policy(), states["kept"], "late" in states) == (policy, "valid", False)
+    with pytest.raises(PermissionDeniedError):
+        cancel_write(admin, "/v1/documents", b"", "cancelled")
+
+
+def test_cancellation_covers_more_pairs_than_it_names(cluster, loader):
+    loader.put_document("outcome/9", "text")
+    body = b'{"document_id": "outcome/9", "query": "late"}\n' * (MAX_ENTRY_ITEMS + 1)
+    cancel_write(loader, "/v1/training-pairs", body, "pairs")
+    write = WriteRequest(
+        body, hash_request(b"pairs", "POST", "/v1/training-pairs", hashlib.sha256(body).digest())
+    )
+
+    async def send_last_entry():
+        with closing(create_network(cluster, "site-00-gateway-0", GatewayConfig)) as network:
+            site = network.get_site("site-00")
+            shard, origin = (
+                compute_shard("outcome/9", site.entry.shard_count),
+                write.create_origin(site.entry.shard_count),
+            )
+            request = AddPairsRequest(
+                shard, write.derive_key(shard, 1), [TrainingPair("late", "outcome/9")], origin
+            )
+            await site.call_leader(shard, ADD_TRAINING_PAIRS, request, 30)
+
+    with pytest.raises(ConflictError, match="cancelled"):
+        asyncio.run(send_last_entry())

@@ -35,7 +35,7 @@ GATEWAY_ROUTES = PUBLIC_ROUTES | {
     "POST /v1/file-ids": "loader",
     "POST /v1/file-documents": "loader",
     "GET /v1/private-count": "loader",
-    "POST /v1/cancellations": "loader",
+    "POST /v1/cancellations": "loader admin",
     "POST /v1/document-reads": "loader",
     "POST /v1/training-pairs": "loader",
     "GET /v1/status": "analyst loader approver auditor admin",
@@ -113,7 +113,7 @@ NODE_METHODS = {
     """,
     "own_gateway": """
         list_audit_copies stream_audit_block extend_audit_copy release_audit_copy read_recovered_audit
-        confirm_wiped_node resize_site_once list_legacy_flags
+        confirm_wiped_node cancel_admin_action resize_site_once list_legacy_flags
         add_watch delete_watch list_watches list_watch_events sync_poller await_watch update_lane
         acknowledge_events scan_watched_site add_feedback
         put_documents delete_documents delete_cases add_pairs get_document search_site ping_search

@@ -54,6 +54,16 @@ def test_late_retries_succeed_only_while_their_effect_lasts(tmp_path):
     assert apply_command(state, DeleteCommand(b"put", [])) == 0
 
 
+def test_late_retry_of_feedback_fails_after_the_opposite_mark(tmp_path):
+    state, pairs = create_state(tmp_path), [TrainingPair("q", "a")]
+    put_documents(state, b"put", [("a", "text")])
+    for key, is_relevant in ((b"first", False), (b"second", True)):
+        apply_command(state, AddPairsCommand(key, pairs, is_relevant))
+    advance_epochs(state, 2)
+    assert isinstance(apply_command(state, AddPairsCommand(b"first", pairs, False)), ConflictError)
+    assert apply_command(state, AddPairsCommand(b"second", pairs, True)) == []
+
+
 def test_keys_of_an_earlier_release_are_kept(tmp_path):
     state = create_state(tmp_path)
     for epoch in (1, 2):

@@ -8,7 +8,7 @@ from urllib.parse import unquote
 import msgspec
 
 from tenbridge.limits import MAX_CANCELLED_ITEMS
-from tenbridge.protocol.api import DOCUMENT_PATH_PREFIX, CancellationRequest
+from tenbridge.protocol.api import DOCUMENT_PATH_PREFIX, CancellationRequest, get_admin_method
 from tenbridge.protocol.chunk_ids import get_parent_id, get_record_id
 
 # With more abandoned writes, any write must first cancel them all. This bounds their memory.
@@ -28,13 +28,15 @@ _decode_targets = msgspec.json.Decoder(_Targets).decode
 
 
 def create_cancellation(idempotency_key: str, path: str, body: bytes) -> CancellationRequest:
-    # The SDK sends no more items in one request.
+    # Only a leader of release 0.2.0 needs the count.
     item_count = min(body.count(b"," if path == "/v1/deletions" else b"\n") + 1, MAX_CANCELLED_ITEMS)
     return CancellationRequest(idempotency_key, path, hashlib.sha256(body).hexdigest(), len(body), item_count)
 
 
 def _list_record_ids(path: str, body: bytes) -> set[str] | None:
     """Return the records that a write may change, or None if it may change any."""
+    if get_admin_method(path):
+        return None
     ids: list[str | None] = []
     if path.startswith(DOCUMENT_PATH_PREFIX):
         ids.append(unquote(path.removeprefix(DOCUMENT_PATH_PREFIX)))
@@ -80,7 +82,10 @@ class AbandonedWrites:
 
     def list_conflicting_writes(self, path: str, body: bytes) -> list[AbandonedWrite]:
         """Return those that could undo this write. A cancellation needs every shard, so the others wait."""
-        writes = list(self._writes)
+        is_admin = bool(get_admin_method(path))
+        writes = [
+            each for each in list(self._writes) if bool(get_admin_method(each.cancellation.path)) == is_admin
+        ]
         if not 0 < len(writes) <= MAX_ABANDONED_WRITES or (ids := _list_record_ids(path, body)) is None:
             return writes
         return [each for each in writes if each.record_ids is None or not ids.isdisjoint(each.record_ids)]

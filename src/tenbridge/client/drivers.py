@@ -5,11 +5,11 @@ import os
 import ssl
 import threading
 import time
-from collections.abc import Callable, Coroutine, Sequence
+from collections.abc import AsyncIterator, Callable, Coroutine, Sequence
 from concurrent import futures
-from contextlib import closing, nullcontext, suppress
+from contextlib import asynccontextmanager, closing, nullcontext, suppress
 from functools import partial, wraps
-from typing import Any, Concatenate, NamedTuple, ParamSpec, Self, TypeVar
+from typing import Any, Concatenate, NamedTuple, ParamSpec, Self, TypeVar, cast
 
 import httpx
 
@@ -38,6 +38,8 @@ _TLS_RECORD_BYTES = 16 * 1024
 class _LoopResources(NamedTuple):
     http: httpx.AsyncClient
     call_semaphore: asyncio.Semaphore
+    # For each running call: its task, that task's earlier cancellation requests, and the event of its end.
+    running_calls: set[tuple[asyncio.Task[Any], int, asyncio.Event]]
 
 
 class BaseClient:
@@ -158,8 +160,24 @@ class AsyncDriver(BaseClient):
             for closed_loop in [each for each in list(resources) if each.is_closed()]:
                 resources.pop(closed_loop, None)
             http = httpx.AsyncClient(transport=AsyncConnectionPool(self._ssl_context), trust_env=False)
-            resources[loop] = _LoopResources(http, asyncio.Semaphore(MAX_CONCURRENT_CALLS))
+            resources[loop] = _LoopResources(http, asyncio.Semaphore(MAX_CONCURRENT_CALLS), set())
         return resources[loop]
+
+    @asynccontextmanager
+    async def _track_call(self) -> AsyncIterator[None]:
+        """Wait for the calls of cancelled tasks, which record their abandoned writes only as they end."""
+        running_calls, task = (
+            self._get_resources().running_calls,
+            cast(asyncio.Task[Any], asyncio.current_task()),
+        )
+        for end_event in [event for other, count, event in running_calls if other.cancelling() > count]:
+            await end_event.wait()
+        running_calls.add(call := (task, task.cancelling(), asyncio.Event()))
+        try:
+            yield
+        finally:
+            running_calls.remove(call)
+            call[2].set()
 
     async def __aenter__(self) -> Self:
         return self
@@ -169,7 +187,8 @@ class AsyncDriver(BaseClient):
 
     async def close(self) -> None:
         try:
-            await self._run_operation(self._session.cancel_interrupted_writes())
+            async with self._track_call():
+                await self._run_operation(self._session.cancel_interrupted_writes())
         finally:
             await self._get_resources().http.aclose()
 
@@ -245,7 +264,7 @@ def create_async_method(
     @wraps(operation)
     async def run_method(client: AsyncDriver, /, *args: P.args, **kwargs: P.kwargs) -> T:
         # An operation's timeouts start with its first step, so they exclude this wait.
-        async with client._get_resources().call_semaphore:
+        async with client._get_resources().call_semaphore, client._track_call():
             with closing(operation(client._session, *args, **kwargs)) as steps:
                 return await client._run_operation(steps)
 

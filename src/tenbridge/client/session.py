@@ -27,6 +27,7 @@ from tenbridge.client.responses import decode_content, decode_response, is_body_
 from tenbridge.errors import (
     ConfigurationError,
     InvalidRequestError,
+    PermissionDeniedError,
     TenbridgeError,
     UnexpectedResponseError,
     UnreachableError,
@@ -48,6 +49,7 @@ _MAX_BACKOFF_S = 2.0
 _RETRY_WARNING_DELAY_S = 5.0
 _WRITE_BYTES = 64 * 1024
 _CANCELLATION_PATH = "/v1/cancellations"
+_UNSUPPORTED_ERRORS = (InvalidRequestError, PermissionDeniedError)
 # A driver sets this extension of a request that it has sent again without a response to the first.
 RESENT_EXTENSION = "is_resent"
 
@@ -218,7 +220,7 @@ class Session:
         for write in self._abandoned_writes.list_conflicting_writes(call.path, body):
             try:
                 yield from self._cancel_abandoned_write(write, is_retried=True)
-            except InvalidRequestError as error:
+            except _UNSUPPORTED_ERRORS as error:
                 # Every gateway has release 0.2.0.
                 self._abandoned_writes.remove_write(write)
                 _warn_of_write(write, error)
@@ -322,8 +324,8 @@ class Session:
 
 
 def _lacks_support(call: Call, error: TenbridgeError) -> bool:
-    """A gateway of release 0.2.0 cannot cancel the write of a single record, but the site's next one may."""
-    return call.path == _CANCELLATION_PATH and isinstance(error, InvalidRequestError)
+    """A gateway of release 0.2.0 cancels only bulk writes, but the site's next one may cancel others."""
+    return call.path == _CANCELLATION_PATH and isinstance(error, _UNSUPPORTED_ERRORS)
 
 
 def _select_error(errors: list[TenbridgeError]) -> TenbridgeError:

@@ -48,3 +48,5 @@ class AdminOutcome(Struct, frozen=True):
 # Served by the replicas of shard 0.
 DESCRIBE_POLICY = Method("describe_policy", Empty, PolicyResponse, Caller.OWN_GATEWAY)
 COMMIT_ADMIN_ACTION = Method("commit_admin_action", AdminRequest, AdminOutcome, Caller.OWN_GATEWAY)
+# Takes the key of an `AdminRequest` or a resize. Once it returns, that request changes nothing.
+CANCEL_ADMIN_ACTION = Method("cancel_admin_action", bytes, Empty, Caller.OWN_GATEWAY, since_level=2)

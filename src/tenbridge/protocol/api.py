@@ -30,6 +30,7 @@ MissingReason = Literal[
 Ranking = Literal["hybrid", "dense"]
 NameMatchKind = Literal["exact", "variant", "fuzzy"]
 Chunks = Annotated[list[str], Meta(min_length=1, max_length=MAX_RECORD_CHUNKS)]
+_ADMIN_METHODS = {"/v1/policy": "PATCH", "/v1/tokens": "POST", "/v1/nodes": "PUT"}
 DOCUMENT_PATH_PREFIX = "/v1/documents/"
 CANCELLABLE_PATHS = ("/v1/documents", "/v1/training-pairs", "/v1/deletions")
 # What a search without `ranking` uses, unless the model version or the policy prevents it.
@@ -334,7 +335,12 @@ class CaseDocumentsResponse(Struct, frozen=True):
 
 
 def is_cancellable_path(path: str) -> bool:
-    return path in CANCELLABLE_PATHS or path.startswith(DOCUMENT_PATH_PREFIX)
+    return path in CANCELLABLE_PATHS or path.startswith(DOCUMENT_PATH_PREFIX) or bool(get_admin_method(path))
+
+
+def get_admin_method(path: str) -> str | None:
+    """Return the method that changes the site's policy, tokens or nodes at `path`."""
+    return "DELETE" if path.startswith("/v1/tokens/") else _ADMIN_METHODS.get(path)
 
 
 class CancellationRequest(RequestBody, frozen=True):
@@ -351,7 +357,8 @@ class CancellationRequest(RequestBody, frozen=True):
 
     def __post_init__(self) -> None:
         if not is_cancellable_path(self.path):
-            raise ValueError(f"path must be one of {', '.join(CANCELLABLE_PATHS)}, {DOCUMENT_PATH_PREFIX}ID")
+            paths = ", ".join([*CANCELLABLE_PATHS, *_ADMIN_METHODS])
+            raise ValueError(f"path must be one of {paths}, or name a document or a token")
 
 
 class CancellationResponse(Struct, frozen=True):

@@ -456,8 +456,9 @@ class DocumentStore:
                 self._write_pair(_get_pair_key(pair), stored_pair)
         return unknown_indexes
 
-    def has_pair(self, pair: TrainingPair) -> bool:
-        return self.read_entry(_get_pair_key(pair)) is not None
+    def has_pair(self, pair: TrainingPair, is_relevant: bool) -> bool:
+        value = self.read_entry(_get_pair_key(pair))
+        return value is not None and _decode_pair(value).is_relevant == is_relevant
 
     def read_tombstone(self, digest: bytes) -> bytes | None:
         return self.read_entry(_TOMBSTONE + digest)

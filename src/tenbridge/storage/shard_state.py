@@ -118,8 +118,8 @@ def create_expired_key_error() -> ConflictError:
 
 def create_restored_key_error() -> ConflictError:
     return ConflictError(
-        "a restored backup holds this Idempotency-Key, and applying the request now could undo later "
-        "writes; send a new key to apply it again"
+        "this Idempotency-Key is cancelled or in a restored backup, and applying the request now could undo "
+        "later writes; send a new key to apply it again"
     )
 
 
@@ -494,7 +494,8 @@ class ShardState:
             return not self.store.find_rows([each.decode() for each in command.ids])
         if isinstance(command, AddPairsCommand) and result is not None:
             return all(
-                self.store.has_pair(pair) or index in result for index, pair in enumerate(command.pairs)
+                self.store.has_pair(pair, command.is_relevant) or index in result
+                for index, pair in enumerate(command.pairs)
             )
         return not isinstance(command, AdminCommand)
 

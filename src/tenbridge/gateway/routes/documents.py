@@ -6,7 +6,7 @@ from itertools import islice
 import msgspec
 from aiohttp import web
 
-from tenbridge.errors import NotFoundError
+from tenbridge.errors import NotFoundError, PermissionDeniedError
 from tenbridge.gateway.parsing import decode_path_id, parse_document_body
 from tenbridge.gateway.removal_witness import RemovalCopier
 from tenbridge.gateway.routes.id_lists import parse_deletion
@@ -26,6 +26,7 @@ from tenbridge.protocol.api import (
     PutDocumentResponse,
     RequestBody,
     TrainingPairLine,
+    get_admin_method,
 )
 from tenbridge.protocol.document_limits import check_id, check_record_id
 from tenbridge.protocol.documents import GET_DOCUMENT, GetRequest, compute_shard
@@ -107,9 +108,11 @@ class DocumentRoutes:
                 "/v1/cancellations",
                 self._cancel_write,
                 "Keep the rest of an unanswered write from being applied",
-                ("loader",),
+                ("loader", "admin"),
                 CancellationRequest,
                 CancellationResponse,
+                # A client sends it before a block or a revocation, which a failed disk must not prevent.
+                is_audit_deferrable=True,
             ),
             Route(
                 "GET",
@@ -206,6 +209,9 @@ class DocumentRoutes:
     async def _cancel_write(self, request: web.Request) -> web.Response:
         async with self._admission.read_request(request, request.path, MAX_CANCELLATION_BYTES) as admitted:
             cancellation = decode_json(admitted.body, CancellationRequest)
+            role = "admin" if get_admin_method(cancellation.path) else "loader"
+            if role not in get_token(request).list_roles():
+                raise PermissionDeniedError(f"only role={role!r} may cancel a write to this path")
             await self._writer.cancel_write(cancellation)
         return create_json_response(CancellationResponse(cancellation.idempotency_key))
 

@@ -7,6 +7,7 @@ from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass
 from typing import Protocol
+from urllib.parse import unquote
 
 import msgspec
 from aiohttp import web
@@ -14,7 +15,7 @@ from aiohttp import web
 from tenbridge.errors import OverloadedError
 from tenbridge.gateway.parsing import decode_path_id
 from tenbridge.limits import MAX_BODY_BYTES
-from tenbridge.protocol.api import DOCUMENT_PATH_PREFIX, CancellationRequest
+from tenbridge.protocol.api import DOCUMENT_PATH_PREFIX, CancellationRequest, get_admin_method
 from tenbridge.protocol.chunk_ids import UNMARKED_CHUNKS_HEADER
 from tenbridge.protocol.write_keys import KEY_BYTES, WriteOrigin, derive_key
 from tenbridge.web.authorization import confirm_authorization
@@ -107,6 +108,8 @@ def list_cancelled_writes(cancellation: CancellationRequest) -> list[WriteReques
         client_keys.add(key.encode("latin-1"))
     if path.startswith(DOCUMENT_PATH_PREFIX):
         path, methods = normalize_document_path(path), ["PUT", "DELETE"]
+    elif admin_method := get_admin_method(path):
+        path, methods = unquote(path), [admin_method]
     body_sha256 = bytes.fromhex(cancellation.body_sha256)
     return [
         WriteRequest(b"", hash_request(client_key, method, path, body_sha256))

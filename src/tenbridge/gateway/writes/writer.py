@@ -40,7 +40,8 @@ from tenbridge.limits import (
     MAX_ID_BYTES,
     MAX_LOOKUP_IDS,
 )
-from tenbridge.protocol.api import BulkResponse, CancellationRequest, LineError
+from tenbridge.protocol.administration import CANCEL_ADMIN_ACTION
+from tenbridge.protocol.api import BulkResponse, CancellationRequest, LineError, get_admin_method
 from tenbridge.protocol.documents import (
     ADD_TRAINING_PAIRS,
     DELETE_CASES,
@@ -230,12 +231,17 @@ class DocumentWriter:
     async def cancel_write(self, cancellation: CancellationRequest) -> None:
         numbers = [CASE_CHUNK_NUMBER] if cancellation.path == "/v1/deletions" else []
         if cancellation.path == "/v1/training-pairs":
-            # These entries check no other key than their own. A chunk that is full by size exceeds
-            # MAX_ENTRY_BYTES together with the next one.
+            # Only the leader checks their cancellation key, and one of release 0.2.0 does not. These entries
+            # also follow all that it has proposed. A chunk that is full by size exceeds MAX_ENTRY_BYTES
+            # together with the next one.
             full_count = cancellation.item_count // MAX_ENTRY_ITEMS
             numbers += range(1 + full_count + 2 * cancellation.body_bytes // MAX_ENTRY_BYTES)
         for write in list_cancelled_writes(cancellation):
-            await self._cancel_entries(write, numbers)
+            if get_admin_method(cancellation.path):
+                key = write.derive_key(0, 0)
+                await commit_request(self._site, 0, CANCEL_ADMIN_ACTION, key, self._delete_timeout_s)
+            else:
+                await self._cancel_entries(write, numbers)
 
     async def _cancel_entries(self, write: WriteRequest, numbers: Iterable[int] = ()) -> None:
         """Commit an empty deletion under the cancellation key, and then under the keys of chunk `numbers`.

@@ -28,6 +28,7 @@ from tenbridge.node.state.write_keys import (
     KEY_LIFETIME_S,
     advance_key_clock,
     create_cancellation_error,
+    derive_cancellation_key,
     get_user_digest,
     prepare_key,
     require_no_cancellation,
@@ -257,6 +258,7 @@ class DocumentService:
         require_own_shard(self._shards, request.shard, request.origin, (each.document_id for each in pairs))
         replica = self._shards.get_replica(request.shard)
         await prepare_key(replica, request.key, request.origin, range(MAX_CHUNKS_IN_FLIGHT))
+        require_no_cancellation(replica, derive_cancellation_key(request.shard, request.origin))
         command = AddPairsCommand(request.key, pairs, is_relevant, get_user_digest(replica, request.origin))
         return AddPairsReply(_require_result(await replica.commit_command(command)))
 

@@ -21,6 +21,7 @@ from tenbridge.node.state.shards import LocalShards
 from tenbridge.node.state.write_keys import get_user_digest, prepare_key
 from tenbridge.protocol.admin_api import PolicyResponse
 from tenbridge.protocol.administration import (
+    CANCEL_ADMIN_ACTION,
     COMMIT_ADMIN_ACTION,
     DESCRIBE_POLICY,
     AdminOutcome,
@@ -47,7 +48,7 @@ from tenbridge.protocol.search import Failure, SiteRequest
 from tenbridge.security.quotas import QuotaLedger
 from tenbridge.service import FALLBACK_INTERVAL_S, TaskSet
 from tenbridge.storage.access_state import AccessState
-from tenbridge.storage.commands import AdminCommand
+from tenbridge.storage.commands import AdminCommand, RestoreKeysCommand
 from tenbridge.transport.network import IncomingCall, Network
 
 SPREAD_INTERVAL_S = 0.5
@@ -90,6 +91,7 @@ class PolicyService:
         network.register(READ_TOKENS, self._read_tokens)
         network.register(DESCRIBE_POLICY, self._describe_policy)
         network.register(COMMIT_ADMIN_ACTION, self._commit_action)
+        network.register(CANCEL_ADMIN_ACTION, self._cancel_action)
         network.register_callback(READ_WALL_TIME, lambda call, _: call.reply(time.time()))
         network.register_callback(ANNOUNCE_POLICY, lambda _, policy: shards.learn_policy(policy))
         network.register_callback(REPORT_QUOTA_USAGE, self._add_peer_usage)
@@ -162,6 +164,11 @@ class PolicyService:
             while not await is_policy_flushed(self._site, revision):
                 await asyncio.sleep(FLUSH_POLL_INTERVAL_S)
         return msgspec.msgpack.decode(outcome, type=AdminOutcome)
+
+    async def _cancel_action(self, caller: Identity, key: bytes) -> Empty:
+        """Unlike an empty deletion, this command is accepted while the shard awaits its restore."""
+        await self._shards.get_replica(0).commit_command(RestoreKeysCommand([key]), barrier=True)
+        return Empty()
 
     async def _read_flushed_revision(self, caller: Identity, request: Empty) -> int:
         replica = self._shards.get_replica(0)
