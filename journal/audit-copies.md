@@ -28,6 +28,8 @@ The calls are new, and a node of 0.2.0 refuses them and ignores the directories.
 
 A recovered file had no further copy, so the later loss of its holder's disk lost it. And any missing file before the oldest one counted as deleted by retention,
 so emptying a running process's directory released all its copies. Retention now records its last deletion.
+A tester's power loss left zeros in a copy's unsynced end, which counted as copied and later became a damaged log. A node now cuts such an end at its start, and a release keeps nothing because of the copy's own damage.
+For a while each copy was a log directory of its own, which the commands of 0.2.0 would have exported twice after a downgrade.
 
 **What is left.** A block can be lost in transit, or while a failed holder is being replaced. The files of a process that never returns have only their one copy, until they are archived.
 
@@ -46,3 +48,5 @@ At this rate nearly every search has a block of its own in each of three logs, s
 which makes that about 6% of a core. That estimate, and 40 sites, were not measured. The p99 varies more between equal runs than between the rows.
 
 **Test.** `tests/audit/test_copies.py`.
+
+A copy holds the ids that its log holds, and erasure leaves both. A scan for erased ids must therefore skip all of the audit directory, not only its own files.

@@ -12,6 +12,6 @@ which is audited and refused for a present node. `cluster resize` deletes a loca
 **Rejected.** Keeping the node in the placement would never end the resize, and would leave the site unhealthy. A receipt with exceptions would pass in every script that checks only the exit code.
 Dropping the name when a node of that name joins again is wrong if that one has a new disk.
 
-**Cost.** One further step after the removal of a dead node. The list is part of a log command, so it needs feature level 2. A restore from nothing forgets it. The former disk of a replaced node stays unknown, since no process of the site sees that replacement.
+**Cost.** One further step after the removal of a dead node. The list is part of a log command, so it needs feature level 2. A tester found that a restore from nothing forgot it; that now takes the names of the backup and of the planning host, so one may need a second confirmation. The former disk of a replaced node stays unknown, since no process of the site sees that replacement.
 
-**Test.** `test_erasure_waits_for_the_disk_of_a_node_that_was_removed_while_it_was_down` in `tests/placement/test_spares.py`.
+**Test.** `test_erasure_waits_for_the_disk_of_a_node_that_was_removed_while_it_was_down` in `tests/placement/test_spares.py`, and `tests/placement/test_unwiped_nodes.py`.

@@ -30,7 +30,7 @@ def cluster(tmp_path_factory):
 
 def list_holders(cluster, name, path):
     """Return the nodes that have a complete copy of the audit file `path` of the process `name`."""
-    content, copy_path = path.read_bytes(), f"audit/copies/{name}/{chain.read_file_id(path)}/{path.name}"
+    content, copy_path = path.read_bytes(), f"audit/copies/{name}/{chain.read_file_id(path)}.copy"
     holders = []
     for node in cluster.list_names("node", cluster.get_process(name).site):
         try:
@@ -84,7 +84,7 @@ def test_recovered_records_survive_the_loss_of_their_holder(cluster, gateway):
     (log,) = wait_until(
         lambda: list(cluster.directory.glob(f"data/*/audit/recovered/{GATEWAY}.{file_id}.*.lost/*.audit"))
     )
-    copy_pattern = f"data/*/audit/copies/*/{GATEWAY}+{file_id}/*.audit"
+    copy_pattern = f"data/*/audit/copies/*/{file_id}+{GATEWAY}.copy"
     wait_until(
         lambda: [path.read_bytes() for path in cluster.directory.glob(copy_pattern)] == [log.read_bytes()]
     )
@@ -138,7 +138,7 @@ def test_copy_moves_from_a_failed_holder_and_ends_with_the_archive(cluster, gate
     send_searches(gateway)
     wait_until(lambda: set(list_holders(cluster, GATEWAY, path)) - {holder})
     cluster.resume(holder)
-    copy_pattern = f"data/*/audit/copies/{GATEWAY}/{chain.read_file_id(path)}/{path.name}"
+    copy_pattern = f"data/*/audit/copies/{GATEWAY}/{chain.read_file_id(path)}.copy"
     wait_until(lambda: len(list(cluster.directory.glob(copy_pattern))) == 1)
 
     recovered_logs = set(cluster.directory.glob("data/*/audit/recovered/*"))
@@ -223,3 +223,21 @@ def test_copy_takes_no_block_after_a_gap_and_none_on_a_full_disk(store, tmp_path
     monkeypatch.setattr(copy_store, "MIN_FREE_BYTES", 1 << 62)
     with pytest.raises(UnavailableError, match="free"):
         store.extend_copy("owner", CopyPart(part.file_id, size, b"block"))
+
+
+@pytest.mark.parametrize("is_restarted", [True, False])
+def test_copy_with_a_hole_is_cut_at_the_start_and_never_becomes_a_log(store, tmp_path, is_restarted):
+    write_blocks(tmp_path / "owner", range(3))
+    (path,) = chain.list_files(tmp_path / "owner")
+    file_id, content = chain.read_file_id(path), path.read_bytes()
+    first_end, second_end, _ = (block.end_offset for block in chain.read_blocks(path))
+    store.extend_copy("owner", CopyPart(file_id, 0, content[:first_end]))
+    store.stream_block(
+        "owner", CopyPart(file_id, first_end, bytes(second_end - first_end) + content[second_end:])
+    )
+    if is_restarted:
+        store.truncate_unsynced_ends()
+        assert store.list_copies("owner") == ({file_id: first_end}, [])
+    else:
+        store.release_copy("owner", CopyRelease(file_id, len(content), hashlib.sha256(content).digest()))
+    assert chain.list_recovered_logs(tmp_path / "holder") == []

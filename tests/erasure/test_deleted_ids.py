@@ -32,7 +32,9 @@ def test_erasure_removes_deleted_ids_from_all_but_the_audit_logs(start_cluster):
     admin.erase_deleted_documents()
 
     admin.create_backup(cluster.directory / "site.backup")
-    assert [path for each in ids for path in find_files(cluster, each) if path.suffix != ".audit"] == []
+    assert [
+        path for each in ids for path in find_files(cluster, each) if path.suffix not in (".audit", ".copy")
+    ] == []
     # Without this file, a node checks that its stored ids belong to their shards.
     for name in cluster.list_names("node"):
         (get_data_directory(cluster, name) / "placement.json").unlink()

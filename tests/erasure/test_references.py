@@ -155,6 +155,11 @@ def test_erasure_removes_the_ids_of_deleted_documents_from_access_requests(start
     assert read_ids_after_erasure() == ["", "", edited_id, approved_id]
     loader.delete_documents([private_id, edited_id])
     assert read_ids_after_erasure() == ["", "", "", approved_id]
-    assert [path for each in ids[:3] for path in find_files(cluster, each) if path.suffix != ".audit"] == []
+    assert [
+        path
+        for each in ids[:3]
+        for path in find_files(cluster, each)
+        if path.suffix not in (".audit", ".copy")
+    ] == []
     assert approver.review_access_request(request_ids[0]).document is None
     assert requester.get_access_request(request_ids[3]).content.text == "first"

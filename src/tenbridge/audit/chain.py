@@ -31,8 +31,6 @@ ARCHIVED_SUFFIX = ".archived"
 DIGESTS_SUFFIX = ".digests"
 # Within a log's directory. Each of its subdirectories is a final log, recovered from another process's.
 RECOVERED_DIRECTORY = "recovered"
-# Within a log's directory. It repeats files of other logs, so a search for logs skips it.
-COPIES_DIRECTORY = "copies"
 # Only a final file can be archived, so a log with few records also starts new files.
 MAX_FILE_AGE_S = 86_400.0
 # The start of a payload: the MessagePack headers of the list and its first record, then that record's time.
@@ -150,7 +148,8 @@ def read_blocks(
 
     Reading starts at `first_block`, the result of an earlier call, if this file holds it.
     """
-    expected_sequence = int(path.stem)
+    # The name of a copy continues after the number.
+    expected_sequence = int(path.stem.partition("-")[0])
     with path.open("rb") as file:
         file_bytes = os.fstat(file.fileno()).st_size
         if first_block is not None:

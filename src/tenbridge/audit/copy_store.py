@@ -1,6 +1,6 @@
 """A node's copies of other processes' audit files. Every method blocks. Only `read_chunk` is thread-safe.
 
-The log `copies/OWNER/FILE_ID` has a prefix of one file of that process. It moves to `recovered/` when the
+`copies/OWNER/FILE_ID.copy` is a prefix of one file of that process. It becomes a log in `recovered/` when the
 owner turns out to have lost the file, or while the owner is silent: then it is *exposed*.
 """
 
@@ -15,9 +15,9 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from tenbridge.audit.chain import (
-    COPIES_DIRECTORY,
     RECOVERED_DIRECTORY,
     Block,
+    TruncatedBlockError,
     format_file_id,
     list_recovered_logs,
     read_blocks,
@@ -38,6 +38,9 @@ from tenbridge.protocol.audit_copies import (
 # Copies must not take the space that the node's own log needs.
 MIN_FREE_BYTES = 1 << 30
 
+_COPY_SUFFIX = ".copy"
+# Beside a copy: its size at the last sync, in decimal. It is not synced itself, so it may be too low.
+_SYNCED_SIZE_SUFFIX = ".synced"
 # The size keeps an archive of an earlier state of the same file apart.
 _LOG_NAME = re.compile(rf"([^.]+)\.({FILE_ID_PATTERN})\.[0-9]+\.(exposed|lost)")
 
@@ -50,17 +53,17 @@ class _RecoveredLog(NamedTuple):
 
 
 def get_file_name(file_id: str) -> str:
-    return file_id.rpartition(ORIGIN_SEPARATOR)[2].partition("-")[0] + ".audit"
+    return file_id.partition("-")[0] + ".audit"
 
 
 def find_lost_files(audit_directory: Path) -> dict[str, Path]:
     """Return the files that this node has recovered for good, by the ids of their copies."""
     logs = _list_logs(audit_directory)
-    return {each.owner + ORIGIN_SEPARATOR + each.file_id: each.path for each in logs if not each.is_exposed}
+    return {each.file_id + ORIGIN_SEPARATOR + each.owner: each.path for each in logs if not each.is_exposed}
 
 
 def _get_origin(owner: str, file_id: str) -> str:
-    return file_id.rpartition(ORIGIN_SEPARATOR)[0] or owner
+    return file_id.partition(ORIGIN_SEPARATOR)[2] or owner
 
 
 def _list_logs(audit_directory: Path) -> list[_RecoveredLog]:
@@ -76,9 +79,16 @@ def _list_logs(audit_directory: Path) -> list[_RecoveredLog]:
 class CopyStore:
     def __init__(self, audit_directory: Path) -> None:
         self._audit_directory = audit_directory
-        self._copies_directory = audit_directory / COPIES_DIRECTORY
+        self._copies_directory = audit_directory / "copies"
         self._recovered_directory = audit_directory / RECOVERED_DIRECTORY
         self._page_starts = PageStarts()
+
+    def truncate_unsynced_ends(self) -> None:
+        """Call this first. After a power loss, a copy can have its size but not its content."""
+        for owner in self.list_processes():
+            for path in filter(_has_unsynced_end, self._find_hidden_files(owner).values()):
+                os.truncate(path, _measure_valid_prefix(path))
+                _sync_copy(path)
 
     def list_processes(self) -> list[str]:
         return [path.name for path in self._copies_directory.glob("*/")]
@@ -86,7 +96,10 @@ class CopyStore:
     def list_copies(self, owner: str) -> tuple[dict[str, int], list[str]]:
         """Return the sizes by file id, and the ids of the exposed copies."""
         exposed_paths = self._find_exposed_files(owner)
-        paths = self._find_hidden_files(owner) | exposed_paths
+        paths = self._find_hidden_files(owner)
+        for path in filter(_has_unsynced_end, paths.values()):
+            _sync_copy(path)
+        paths |= exposed_paths
         return {file_id: path.stat().st_size for file_id, path in paths.items()}, list(exposed_paths)
 
     def stream_block(self, owner: str, part: CopyPart) -> None:
@@ -106,7 +119,7 @@ class CopyStore:
             sync_path(path.parent)
             shutil.rmtree(exposed_path.parent)
         _write_part(path, part)
-        sync_path(path)
+        _sync_copy(path)
         return path.stat().st_size
 
     def release_copy(self, owner: str, release: CopyRelease) -> None:
@@ -119,17 +132,21 @@ class CopyStore:
         if release.sha256 is not None:
             content = path.read_bytes()
             is_prefix = hashlib.sha256(memoryview(content)[: release.kept_bytes]).digest() == release.sha256
-            if not is_prefix or release.kept_bytes < len(content):
-                self._keep_lost_blocks(
-                    _get_origin(owner, file_id), path, release.kept_bytes if is_prefix else 0
-                )
-        shutil.rmtree(path.parent)
+            # The difference is damage of the owner's file, unless the copy is damaged.
+            kept_bytes = release.kept_bytes if is_prefix or _is_damaged(path, release.kept_bytes) else 0
+            if kept_bytes < len(content):
+                self._keep_lost_blocks(_get_origin(owner, file_id), path, kept_bytes)
+        if path.suffix == _COPY_SUFFIX:
+            path.with_suffix(_SYNCED_SIZE_SUFFIX).unlink(missing_ok=True)
+            path.unlink()
+        else:
+            shutil.rmtree(path.parent)
 
     def expose_copies(self, owner: str) -> None:
         for file_id, path in self._find_hidden_files(owner).items():
             sync_path(path)
             directory = self._create_log(f"{owner}.{file_id}.{path.stat().st_size}.exposed")
-            path.rename(directory / path.name)
+            path.rename(directory / get_file_name(file_id))
             sync_path(directory)
         with suppress(FileNotFoundError):
             shutil.rmtree(self._copies_directory / owner)
@@ -163,7 +180,7 @@ class CopyStore:
             return
         content, name = path.read_bytes()[first.offset :], f"{first.sequence:016}.audit"
         file_id = format_file_id(Path(name), first.digest)
-        known_path = find_lost_files(self._audit_directory).get(origin + ORIGIN_SEPARATOR + file_id)
+        known_path = find_lost_files(self._audit_directory).get(file_id + ORIGIN_SEPARATOR + origin)
         if known_path is None or known_path.stat().st_size < len(content):
             write_atomically(self._create_log(f"{origin}.{file_id}.{len(content)}.lost") / name, content)
             if known_path is not None and content.startswith(known_path.read_bytes()):
@@ -176,7 +193,7 @@ class CopyStore:
 
     def _create_copy(self, path: Path) -> None:
         self._require_free_space()
-        _create_directories(self._copies_directory, path.parent.parent, path.parent)
+        _create_directories(self._copies_directory, path.parent)
         path.touch(mode=0o600)
         sync_path(path.parent)
 
@@ -185,15 +202,46 @@ class CopyStore:
             raise UnavailableError(f"the audit disk has less than {MIN_FREE_BYTES} bytes free for copies")
 
     def _get_copy_path(self, owner: str, file_id: str) -> Path:
-        return self._copies_directory.joinpath(owner, file_id, get_file_name(file_id))
+        return self._copies_directory.joinpath(owner, file_id + _COPY_SUFFIX)
 
     def _find_hidden_files(self, owner: str) -> dict[str, Path]:
-        paths = (self._copies_directory / owner).glob("*/*.audit")
-        return {path.parent.name: path for path in paths if re.fullmatch(FILE_ID_PATTERN, path.parent.name)}
+        paths = (self._copies_directory / owner).glob("*" + _COPY_SUFFIX)
+        return {path.stem: path for path in paths if re.fullmatch(FILE_ID_PATTERN, path.stem)}
 
     def _find_exposed_files(self, owner: str) -> dict[str, Path]:
         logs = _list_logs(self._audit_directory)
         return {each.file_id: each.path for each in logs if each.is_exposed and each.owner == owner}
+
+
+def _has_unsynced_end(path: Path) -> bool:
+    try:
+        return path.with_suffix(_SYNCED_SIZE_SUFFIX).read_bytes() != b"%d" % path.stat().st_size
+    except FileNotFoundError:
+        return True
+
+
+def _sync_copy(path: Path) -> None:
+    sync_path(path)
+    path.with_suffix(_SYNCED_SIZE_SUFFIX).write_bytes(b"%d" % path.stat().st_size)
+
+
+def _measure_valid_prefix(path: Path) -> int:
+    byte_count = 0
+    for block in read_blocks(path):
+        if not isinstance(block, Block):
+            break
+        byte_count = block.end_offset
+    return byte_count
+
+
+def _is_damaged(path: Path, byte_count: int) -> bool:
+    """Return whether the first `byte_count` bytes hold an invalid block. The last one may be incomplete."""
+    for block in read_blocks(path):
+        if not isinstance(block, Block):
+            return not isinstance(block, TruncatedBlockError) or bool(block.fields["is_zero_filled"])
+        if block.end_offset >= byte_count:
+            break
+    return False
 
 
 def _create_directories(*directories: Path) -> None:

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import msgspec
 
-from tenbridge.audit.chain import COPIES_DIRECTORY, DIGESTS_SUFFIX, list_files
+from tenbridge.audit.chain import DIGESTS_SUFFIX, list_files
 from tenbridge.files import write_atomically
 
 _HISTORY_FILE = "audit-directories.json"
@@ -33,7 +33,6 @@ def find_logs(path: Path, report_error: Callable[[OSError], None]) -> list[Path]
             visited.add(real_path)
             if any(name.endswith((".audit", DIGESTS_SUFFIX)) for name in file_names):
                 logs.append(directory)
-                directory_names[:] = [name for name in directory_names if name != COPIES_DIRECTORY]
             for link in filter(os.path.islink, map(directory.joinpath, sorted(directory_names + file_names))):
                 try:
                     link.stat()

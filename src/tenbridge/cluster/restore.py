@@ -141,7 +141,9 @@ def _select_placement(site: SiteEntry, data_directory: Path, controls: list[Cont
         replace(node, may_store_data=node.may_store_data or previous.may_store_data)
         for node, previous in zip(settled.nodes, newest.nodes, strict=True)
     )
-    return replace(settled, revision=newest.revision, nodes=nodes)
+    placements = filter(None, [saved, *(control.placement for control in controls)])
+    unwiped_nodes = tuple(sorted({name for each in placements for name in each.unwiped_nodes}))
+    return replace(settled, revision=newest.revision, nodes=nodes, unwiped_nodes=unwiped_nodes)
 
 
 def _read_intact_generation(data_directory: Path) -> int:

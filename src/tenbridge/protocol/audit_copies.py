@@ -9,9 +9,9 @@ from tenbridge.protocol.audit import AuditChunk
 from tenbridge.protocol.method import Caller, Empty, Method
 
 ORIGIN_SEPARATOR = "+"
-FILE_ID_PATTERN = r"(?:[a-z0-9-]{1,63}\+)?[0-9]{16}-[0-9a-f]{16}"
+FILE_ID_PATTERN = r"[0-9]{16}-[0-9a-f]{16}(?:\+[a-z0-9-]{1,63})?"
 # The sequence number and a part of the digest of a file's first block. A new disk reuses only the number.
-# The id of a file that a node has recovered starts with the name of the process that wrote it.
+# The id of a file that a node has recovered ends with the name of the process that wrote it.
 FileId = Annotated[str, Meta(pattern=rf"^{FILE_ID_PATTERN}(?![\s\S])")]
 _Size = Annotated[int, Meta(ge=0)]
 

@@ -34,6 +34,7 @@ class AuditCopyService:
         self._store = CopyStore(audit.directory)
         # One thread, so that a reply covers every block that was streamed before the call.
         self._executor = ThreadPoolExecutor(1, "audit copies")
+        self._executor.submit(self._store.truncate_unsynced_ends)
         self._queue_slots = threading.Semaphore(MAX_QUEUED_BLOCKS)
         self._read_lock = asyncio.Lock()
         self._missed_sync_counts: Counter[str] = Counter()
