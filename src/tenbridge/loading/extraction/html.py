@@ -18,7 +18,7 @@ _SPACED_TAGS = frozenset(("button", "img", "input", "label", "q", "sub", "sup"))
 _SKIPPED_TAGS = frozenset(("-comment", "head", "rp", "script", "style", "template", "title"))
 _CSS_COMMENT = re.compile(r"/\*.*?(?:\*/|\Z)|<!--|-->", re.DOTALL)
 _CSS_TOKEN = re.compile(r"([^{}]*)([{}]|\Z)")
-_ZERO = re.compile(r"0*\.?0+([a-z]*|%)")
+_ZERO = re.compile(r"(?=\.?0)0*+\.?0*+([a-z]*|%)")
 _COLORS = {"#fff": "white", "#ffffff": "white", "rgb(255,255,255)": "white"}
 _COLORS |= {"#000": "black", "#000000": "black", "rgb(0,0,0)": "black", "windowtext": "black"}
 # Ends a line, because a line break of the source is a space. The parser leaves no NUL in a text.
