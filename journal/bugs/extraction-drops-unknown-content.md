@@ -16,6 +16,8 @@ a placeholder in place of a portfolio, or glyph numbers in place of text.
 | E-mail | Headers are decoded as text, not parsed as addresses. Charset labels map to their Windows supersets. Every part is read or reported, also an inline image. |
 | PDF | A page is judged by the text between its margins, its images in page coordinates, its outlines and its unmapped glyphs. Comb fields and list boxes give their values. A full page ends no paragraph. |
 
+A later tester found Arabic words reversed in Chromium's PDF files, and names divided by the line folding of an invitation. Glyph positions now decide the order, and such parts are unfolded.
+
 `names` also allows `*` and a reply's `>` between words.
 
 **Trial.** Release 0.2.0 and this change read 308 files from the test suites of pdfplumber, mammoth, calamine and Ruby's mail, and their words were compared. That found three faults of the change:

@@ -9,12 +9,24 @@
 **Fix.** A text file leaves hidden content out and warns. A table refuses the input, because a filter hides rows that belong to it, and skipping them would be a silent miss.
 `--hidden-content` chooses. A hidden row that may be private is always read, since it may be the private version of a shared row. `screen` reads all rows.
 
-A PDF has too many ways to hide text to list them, so each page is rendered in grey at 72 dpi. A run of glyphs is hidden if their boxes have one colour. That one test covers
+A PDF has too many ways to hide text to list them, so each page is rendered at 72 dpi. A run of glyphs is hidden if their boxes have one colour. That one test covers
 rectangles, white text, clipping, unpainted text and most layers, and keeps an OCR layer over its scan. Text under a picture or a labelled rectangle has contrast, so the page is rendered again without the text objects that a later shape overlaps, and the test runs on the difference.
 For a layer over other content, that is done per text object.
 
 **Trial.** Of 86 PDF files from pdfplumber's test suite, eight had hidden text. A look at their renderings showed white print marks, cropped tables, clipped cells, an icon over a word and OCR noise,
 and one false result: a 0.5-point `l` that was drawn in the next pixel. The margin around a thin glyph is now one point, and that file is read whole.
+
+**A tester's finds in the first fix.**
+
+| Find | Cause | Now |
+|---|---|---|
+| A link cropped an A4 page to US Letter, or shared its cropped text | `FPDFPage_Flatten` replaces inherited boxes | They are set on the page first |
+| The end of a scrolling form field counted as hidden | Its appearance is clipped | A text field gives its value |
+| Red on green counted as hidden | The rendering was grey | It has colour |
+| An e-mail's plain alternative shared what its HTML hid | Each alternative that added a word was kept | It is dropped if the HTML hides text |
+| White DOCX text was shared beside any shape, or through a style | Doubt chose sharing, silently | Styles are resolved, only shapes behind the text count, and the remaining doubt gives a warning |
+| CSS shorthands, specificity, `@media screen` and off-screen text were misread | Only simple rules were read | `extraction/css.py` reads them |
+| An attached table, or a workbook as text, shared its private rows | Nothing looked for a flag in a text | The file is rejected (`loading/embedded_flags.py`) |
 
 **Rejected.**
 
@@ -24,6 +36,7 @@ and one false result: a 0.5-point `l` that was drawn in the next pixel. The marg
 
 **Open.** Text under a picture that covers half of its page is kept, because OCR programs store their text so. A shape over text in a DOCX, a workbook or HTML needs a layout engine, since those files do not say where a word lies
 (`tests/known_issues/test_loading.py::test_text_under_a_shape_is_not_shared`).
+Unpainted PDF text that lies over other text is taken for an OCR layer.
 
 **Cost.** See [the times](../document-extraction.md#times). The CPU limit of a PDF now applies per 32 pages, because its images are decoded.
 

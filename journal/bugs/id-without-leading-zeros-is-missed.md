@@ -6,6 +6,7 @@
 
 **Fix.** A deleted id that is absent, a deleted case and a private row are compared with every width up to 20 digits, and a UUID with its other letter case. Other rows are compared with
 the widths among the site's first 10,000 ids, and with all private records. `7` and `007` remain separate rows if the input has both, or if their cases differ. `4.41712E15` now counts as rounded too.
+A second tester added the apostrophe of a CSV export, `1,234,567` and `{UUID}`. `delete` also fails for a rounded id, and for one that is stored in upper or lower case.
 
 **Rejected.** Every width for every row multiplies a load's lookups by about 15. Returning such ids from `/v1/padded-ids` would crash the `delete` of 0.2.0, which maps each result back.
 

@@ -11,6 +11,8 @@ has moved to `private=true/`. A numbered id may hold another row, so there the t
 
 **Rejected.** Deleting the copy loses the only text and the flag. Saving the row without the invalid value stores data that the user has not exported.
 
-**Left.** A row that is rejected because another spelling of its id is stored hides nothing: that document may be another row. The rejection names both ids.
+A second tester found that `901.0` or `901` for a stored `000901` hid nothing. That copy is now hidden too if it has the row's text.
+
+**Left.** With both another spelling and another text, the stored document may be another row. The rejection says so.
 
 **Cost.** One read and one put per such row. **Tests:** `tests/loading/test_private_copies.py`, `test_listing.py::test_rejected_private_row_hides_its_stored_record`.

@@ -90,6 +90,15 @@ def test_html_element_separates_words_unless_it_is_inline(tmp_path, html, expect
     [
         '<p style="DISPLAY: none !important"><b>secret</b><p>Shown',
         "<p hidden>secret<p>Shown",
+        '<p style="position:absolute;left:-9999px">secret<p>Shown',
+        '<p style="color:rgb(0, 0, 0);background:#000 none repeat scroll 0% 0%">secret<p>Shown',
+        '<p style="color:rgba(9,9,9,0)">secret<p style="color:#fff;background:#fff url(a.png)">Shown',
+        '<div style="font:0/0 a"><p style="font-size:1em">secret<p style="font:bold 14px/0 Arial">Shown',
+        '<div style="font-size:0"><p style="mso-hide:all">secret</p><font size=2>Shown',
+        "<style>#a {display:none} p {display:block}</style><p id=a>secret<p>Shown",
+        "<style>@media screen {b, .a {opacity:0 !important}}</style>"
+        '<p class=a style="opacity:1">secret<p>Shown',
+        "<details>secret</details><details open>Shown</details>",
         '<div style="font-size:0px">secret<p style="font-size:12px">Shown',
         '<font color="#FFF">secret</font><table bgcolor="navy"><td style="color:white">Shown',
         "<style><!-- p.a {visibility:hidden} @media print {p {display:none}} --></style>"
@@ -122,3 +131,15 @@ def test_attachment_is_read_or_reported(tmp_path, content_type, name, content, i
     text, warnings = read_file(tmp_path, ".eml", bytes(message))
     assert f"Attachment: {name}" in text
     assert ("Pay Nordvik" in text, bool(warnings)) == (is_read, not is_read)
+
+
+def test_plain_alternative_does_not_share_what_the_html_hides(tmp_path):
+    message = create_email("The informant is Ilona Varga")
+    message.add_alternative('The informant is <b style="background:black">Ilona Varga</b>', subtype="html")
+    text, warnings = read_file(tmp_path, ".eml", bytes(message))
+    assert text.endswith("The informant is") and "Varga" not in text and "hidden content" in warnings
+
+
+def test_invitation_is_unfolded(tmp_path):
+    text, _ = read_body(tmp_path, "text/calendar", b"SUMMARY:Ilona Va\r\n rga\\, Oslo\\nMarch")
+    assert text.endswith("SUMMARY:Ilona Varga, Oslo\nMarch")

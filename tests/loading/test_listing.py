@@ -214,3 +214,21 @@ def test_deletion_of_a_number_without_its_zeros_fails(cluster, client, arguments
     client.put_document("000901", "cash", {"case_id": "007"})
     error = run_command("delete", *arguments, "--directory", cluster.directory, expected_exit_code=1).stderr
     assert "id='00" in error and client.read_documents(["000901"])
+
+
+@pytest.mark.parametrize(
+    ("stored_id", "line"),
+    [
+        ("441712000123", "4.41712E+11"),
+        ("7", "#REF!"),
+        ("2024-09", "'2024-09"),
+        ("1234", "1,234"),
+        ("N-9", "n-9"),
+    ],
+)
+def test_deletion_of_a_damaged_id_fails(cluster, client, stored_id, line):
+    client.put_document(stored_id, "cash")
+    assert (
+        "Not deleted: 1"
+        in run_command("delete", line, "--directory", cluster.directory, expected_exit_code=1).stderr
+    )

@@ -244,3 +244,49 @@ def test_embedded_file_is_read_only_in_a_portfolio(tmp_path):
     assert text == "Cover" and "attachment='statement.pdf'" in warnings
     portfolio = content.replace(b"/PageLayout /OneColumn", b"/Collection <<>>      ", 1)
     assert read_file(tmp_path, ".pdf", portfolio) == (f"Cover\n\nAttachment: statement.pdf\n\n{SECRET}", "")
+
+
+def test_link_changes_no_inherited_box(tmp_path):
+    content = write_pdf(
+        show_text(LETTER, 825) + show_text(SECRET, 100),
+        page="/Annots [<</Subtype/Link /Rect [60 700 99 720]>>]",
+    )
+    content = content.replace(b"/MediaBox [0 0 595 842]", b"")
+    content = content.replace(b"/Count 1", b"/Count 1 /MediaBox [0 0 595 842] /CropBox [0 400 595 842]")
+    assert read_file(tmp_path, ".pdf", content)[0] == LETTER
+
+
+def test_field_gives_what_its_viewer_scrolls_to_but_no_password(tmp_path):
+    value = "\n".join(f"Line {number}" for number in range(9))
+
+    def draw_form(canvas):
+        canvas.acroForm.textfield(value, y=600, height=30, fieldFlags="multiline", name="narrative")
+        canvas.acroForm.textfield("secret", y=500, fieldFlags="password", name="password")
+
+    assert read_file(tmp_path, ".pdf", draw_pdf(draw_form))[0] == value
+
+
+def test_text_with_the_brightness_of_its_background_is_visible(tmp_path):
+    content = write_pdf(f"0 0.508 0 rg 0 0 595 842 re f 1 0 0 rg {show_text(LETTER)}")
+    assert read_file(tmp_path, ".pdf", content) == (LETTER, "")
+
+
+@pytest.mark.parametrize("is_marked", [False, True])
+def test_right_to_left_word_is_in_reading_order(tmp_path, is_marked):
+    """Chromium marks its glyphs as reversed, and gives each its `ActualText`."""
+    word = "\u0645\u062d\u0645\u0648\u062f"
+    glyphs = [f"({chr(ord('a') + index)}) Tj" for index in range(len(word))]
+    letters = [f"{ord(each):04x}" for each in reversed(word)]
+    if is_marked:
+        glyphs = [
+            f"/Span <</ActualText <feff{each}>>> BDC {glyph} EMC"
+            for each, glyph in zip(letters, glyphs, strict=True)
+        ]
+    mapping = " ".join(f"<{ord('a') + index:x}> <{each}>" for index, each in enumerate(letters))
+    mapping = f"5 beginbfchar {mapping} endbfchar"
+    content = write_pdf(
+        f"BT /F 11 Tf 60 700 Td {'/ReversedChars BMC' * is_marked} {' '.join(glyphs)} {'EMC' * is_marked} ET",
+        f"5 0 obj <</Length {len(mapping)}>> stream\n{mapping}\nendstream endobj",
+    )
+    content = content.replace(b"/Subtype/Type1", b"/Subtype/Type1 /ToUnicode 5 0 R")
+    assert read_file(tmp_path, ".pdf", content) == (word, "")

@@ -101,13 +101,27 @@ UUID = "3f2a9c10-77b4-4e0d-9a51-0c6b2d8e41f7"
 
 @pytest.mark.parametrize("private", [True, None])
 @pytest.mark.parametrize(
-    ("stored_id", "row_id"), [("000902", "902"), ("000902", "902.0"), ("902", "0902"), (UUID, UUID.upper())]
+    ("stored_id", "row_id"),
+    [
+        ("000902", "902"),
+        ("000902", "902.0"),
+        ("902", "0902"),
+        (UUID, UUID.upper()),
+        (UUID, f"{{{UUID}}}"),
+        ("2024-09", "'2024-09"),
+        ("1234567", "1,234,567"),
+        ("901", "901.0"),
+        ("A ", "A"),
+    ],
 )
-def test_row_is_not_stored_beside_an_equivalent_id(stored_id, row_id, private):
+@pytest.mark.parametrize("text", ["old", "new"])
+def test_row_is_not_stored_beside_an_equivalent_id(stored_id, row_id, private, text):
     site = MemorySite()
     site.load_rows({"id": stored_id, "case_id": "007", "text": "old"})
-    (rejection,) = site.load_rows({"id": row_id, "case_id": "7", "text": "new", "private": private})
-    assert repr(stored_id) in rejection.detail and list(site.documents) == [stored_id]
+    (rejection,) = site.load_rows({"id": row_id, "case_id": "7", "text": text, "private": private})
+    assert repr(stored_id) in rejection.detail and site.list_contents() == [
+        ("old", bool(private) and text == "old")
+    ]
 
 
 @pytest.mark.parametrize("is_stored_private", [False, True])

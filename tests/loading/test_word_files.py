@@ -128,10 +128,23 @@ def hide_by_style(document):
     document.add_paragraph("secret", style).add_run(" Shown").font.hidden = False
 
 
+def add_shading(properties, fill):
+    properties.append(parse_xml(f'<w:shd {NAMESPACES} w:val="clear" w:fill="{fill}"/>'))
+
+
 def hide_by_color(document):
-    document.add_paragraph().add_run("secret").font.color.rgb = RGBColor(255, 255, 255)
-    table = document.add_table(1, 1, "Colorful Shading")
-    table.cell(0, 0).paragraphs[0].add_run("Shown").font.color.rgb = RGBColor(255, 255, 255)
+    document.add_paragraph()._p.append(parse_xml(f"<w:r {NAMESPACES}><w:pict><x:rect/></w:pict></w:r>"))
+    table = document.add_table(2, 1, "Table Grid")
+    add_shading(table.cell(0, 0)._tc.get_or_add_tcPr(), "000080")
+    for row, text in zip(table.rows, ("Shown", "secret"), strict=True):
+        row.cells[0].paragraphs[0].add_run(text).font.color.rgb = RGBColor(255, 255, 255)
+
+
+def hide_by_color_of_style(document):
+    style = document.styles.add_style("Redacted", WD_STYLE_TYPE.CHARACTER)
+    style.font.color.rgb = RGBColor(0, 0, 0)
+    add_shading(style.element.rPr, "000000")
+    document.add_paragraph().add_run("secret", style)
 
 
 def hide_by_highlight(document):
@@ -144,7 +157,16 @@ def hide_header(document):
 
 
 @pytest.mark.parametrize(
-    "hide_text", [hide_run, hide_comment, hide_by_style, hide_by_color, hide_by_highlight, hide_header]
+    "hide_text",
+    [
+        hide_run,
+        hide_comment,
+        hide_by_style,
+        hide_by_color,
+        hide_by_color_of_style,
+        hide_by_highlight,
+        hide_header,
+    ],
 )
 def test_hidden_text_is_loaded_only_on_request(tmp_path, hide_text):
     content = create_docx("Memo", change_document=hide_text)
@@ -162,3 +184,22 @@ def test_value_with_one_cell_per_character_is_also_stored_whole(tmp_path):
 
     text, _ = read_file(tmp_path, ".docx", create_docx(change_document=add_table))
     assert text == "Account | 3 | 1 | 9 | 2 | 6 | 8 | 1 | 9\n31926819"
+
+
+def test_white_text_on_an_unknown_background_is_loaded_and_reported(tmp_path):
+    def add_table(document):
+        cell = document.add_table(1, 1, "Colorful Shading").cell(0, 0)
+        cell.paragraphs[0].add_run("Heading").font.color.rgb = RGBColor(255, 255, 255)
+
+    text, warnings = read_file(tmp_path, ".docx", create_docx(change_document=add_table))
+    assert text == "Heading" and "white text is loaded" in warnings
+
+
+def test_deleted_paragraph_mark_joins_its_paragraphs(tmp_path):
+    def delete_mark(document):
+        document.paragraphs[0]._p.get_or_add_pPr().append(parse_xml(f"<w:rPr {NAMESPACES}><w:del/></w:rPr>"))
+
+    assert read_file(tmp_path, ".docx", create_docx("Var", "ga", change_document=delete_mark)) == (
+        "Varga",
+        "",
+    )

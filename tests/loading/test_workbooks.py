@@ -1,5 +1,6 @@
 """A workbook gives the values that a spreadsheet program shows, and shares nothing that it hides."""
 
+import csv
 import io
 
 import pytest
@@ -7,7 +8,7 @@ import xlsxwriter
 
 from tenbridge.loading.options import HiddenContent
 from tests.loading.memory_site import MemorySite
-from tests.loading.office_files import convert_to_strict, create_xlsx, replace_in_archive
+from tests.loading.office_files import convert_to_strict, create_email, create_xlsx, replace_in_archive
 from tests.loading.support import get_structural_error, map_input, read_file, write_file
 
 HEADER = ["id", "text", "private", "branch"]
@@ -95,6 +96,7 @@ HIDING_CHANGES = {
         [{"id": "a", "text": "Cash"}],
     ),
     "format": (hide_cell(num_format=";;;"), [{"id": "a", "text": "Cash"}]),
+    "fill format": (hide_cell(num_format='**;**;"";[Red]**'), [{"id": "a", "text": "Cash"}]),
     "white font": (hide_cell(font_color="white"), [{"id": "a", "text": "Cash"}]),
     "black fill": (hide_cell(bg_color="black"), [{"id": "a", "text": "Cash"}]),
 }
@@ -109,8 +111,9 @@ def test_hidden_content_of_a_table_needs_a_decision(write_workbook, name):
     assert "is hidden" in error.cause and error.line == 2
     documents, _ = map_input(path, warnings.append, hidden_content=HiddenContent.SKIP)
     assert documents == [*expected_documents, private_document] and len(warnings) == 1
-    assert map_input(path, hidden_content=HiddenContent.LOAD) == map_input(path, default_flag=True)
-    assert map_input(path, default_flag=True)[0][0]["metadata"] == {"branch": "secret"}
+    document = {"id": "a", "text": "Cash", "metadata": {"branch": "secret"}}
+    assert map_input(path, hidden_content=HiddenContent.LOAD) == ([document, private_document], [])
+    assert map_input(path, default_flag=True) == ([document | {"private": True}, private_document], [])
 
 
 @pytest.mark.parametrize("name", HIDING_CHANGES)
@@ -245,3 +248,28 @@ def test_number_that_may_have_lost_digits_gives_one_warning(write_workbook):
 def test_rounded_number_without_a_plus_sign_is_no_id(tmp_path):
     documents, (rejection,) = map_input(write_file(tmp_path / "a.csv", "id,text\n4.41712E15,a\n4E15,b\n"))
     assert "rounded" in rejection.detail and [each["id"] for each in documents] == ["4E15"]
+
+
+def test_skipped_row_is_never_deleted(write_workbook):
+    path = write_workbook([HEADER, ["a", "Cash"]], HIDING_CHANGES["row"][0])
+    options = {"hidden_content": HiddenContent.SKIP, "replace_cases": True, "expected_row_count": 0}
+    assert "would delete" in get_structural_error(path, **options).cause
+
+
+@pytest.mark.parametrize("suffix", [".txt", ".xlsx", ".eml", ".md"])
+@pytest.mark.parametrize("flag", ["true", "false"])
+def test_text_with_a_private_row_is_rejected(tmp_path, suffix, flag):
+    rows = [["id", "note", "text", "Private"], ["1", "", "Cash, no", "no"], ["2", "", "Wire,\nlarge", flag]]
+    csv.writer(table := io.StringIO()).writerows(rows)
+    message = create_email("It is private, yes\nit is, yes")
+    message.add_attachment(table.getvalue(), filename="notes.csv")
+    content = {
+        ".txt": table.getvalue(),
+        ".xlsx": create_xlsx(rows),
+        ".eml": bytes(message),
+        ".md": f'{{"id": 1, "private": {flag}}}',
+    }[suffix]
+    text, _ = read_file(tmp_path, suffix, content, workbooks_as_text=True)
+    assert text.startswith("rejected: the file holds a table") == (flag == "true")
+    for options in ({"default_flag": True}, {"hidden_content": HiddenContent.LOAD}):
+        assert flag in read_file(tmp_path, suffix, content, workbooks_as_text=True, **options)[0]

@@ -25,6 +25,7 @@ from tenbridge.limits import MAX_LOOKUP_IDS
 from tenbridge.loading.directories import TEXT_SUFFIXES
 from tenbridge.loading.documents import hash_path
 from tenbridge.loading.identifiers import (
+    is_damaged_id,
     is_within_id_limit,
     list_equivalent_ids,
     normalize_case_id,
@@ -211,13 +212,19 @@ def _find_id_spellings(client: "Client", ids: list[str], deleted_ids: set[str]) 
 
 
 def _find_equivalent_ids(client: "Client", absent_ids: list[str], ids: list[str]) -> list[_StoredSpelling]:
-    """A spreadsheet drops the leading zeros of a number."""
-    spellings, given_ids = [], set(ids)
+    """Without its digits, a rounded id cannot be looked up."""
+    given_ids = set(ids)
+    spellings = [
+        _StoredSpelling(f"id={each!r} was damaged by a spreadsheet; export that column as text", True)
+        for each in absent_ids
+        if is_damaged_id(_read_cell(each))
+    ]
     for start in range(0, len(absent_ids), MAX_LOOKUP_IDS):
         originals = {
             other: each
             for each in absent_ids[start : start + MAX_LOOKUP_IDS]
-            for other in list_equivalent_ids(_read_cell(each)) - _list_id_spellings(each)
+            for other in _list_similar_values(_read_cell(each)) - _list_id_spellings(each)
+            if _is_valid_id(other)
         }
         documents = client.read_documents(originals.keys() - given_ids)
         spellings += [_describe_spelling("id", originals[each.id], each.id, True) for each in documents]
@@ -334,7 +341,11 @@ def _list_id_spellings(document_id: str) -> set[str]:
 def _list_case_spellings(case_id: str) -> set[str]:
     loaded_id = respell_case_id(normalize_case_id(_read_cell(case_id)))
     spellings = (case_id, loaded_id, _OWN_CASE_PREFIX + case_id, case_id.removeprefix(_OWN_CASE_PREFIX))
-    return set(map(str.strip, spellings)) | list_equivalent_ids(loaded_id)
+    return set(map(str.strip, spellings)) | _list_similar_values(loaded_id)
+
+
+def _list_similar_values(text: str) -> set[str]:
+    return list_equivalent_ids(text) | {text.lower(), text.upper()}
 
 
 def _read_cell(text: str) -> str:

@@ -41,6 +41,7 @@ class InputRow(msgspec.Struct, gc=False):
     `id` is None if it is unknown, or for a text file, not yet resolved. `written_id` is the id as the input
     spells it, if that differs, or a text file's path within its directory. `base_id` is the id without
     padding or a zero fraction, if that differs. `former_id` is the id that release 0.1.0 gave to the row.
+    `other_id` is another spelling of `id`, for which the row is rejected.
     `checked_revision` is the stored revision that a numbered row may replace, or 0 if its id was unused.
     """
 
@@ -55,6 +56,7 @@ class InputRow(msgspec.Struct, gc=False):
     written_id: str | None = None
     base_id: str | None = None
     former_id: str | None = None
+    other_id: str | None = None
     content_offset: int = 0
     content_size: int = 0
     document_count: int = 0

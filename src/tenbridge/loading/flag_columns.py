@@ -69,6 +69,10 @@ class MisplacedFlagFinder:
         return None
 
 
+def is_flag_name(name: str) -> bool:
+    return _compare_name(name) is _Resemblance.WHOLE_NAME
+
+
 def _decode_nested_text(text: str) -> object:
     try:
         return msgspec.json.decode(text)

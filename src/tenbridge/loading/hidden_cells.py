@@ -45,6 +45,9 @@ class HiddenCellFilter:
             )
             cause = f"the {part} is hidden, and would be shared; pass --hidden-content skip or load"
             raise MalformedInputError(self._file.name, row.number, cause)
+        if is_hidden and self._options.may_delete:
+            cause = "the row is hidden, and skipping it would delete its stored copy; show or remove it"
+            raise MalformedInputError(self._file.name, row.number, cause)
         if is_hidden:
             self._skipped_row_count += 1
             return False
@@ -62,5 +65,8 @@ class HiddenCellFilter:
         """Such a row is either saved as private, or refused for its unknown flag."""
         name = self._options.private_name
         if (flag := values.get(name)) is None and (flag := self._file.partitions.get(name)) is None:
+            if self._options.default_flag:
+                # Otherwise the row would inherit the flag of an earlier version in the input.
+                values[name] = True
             return bool(self._options.default_flag or self._finder.find_flag(values))
         return BOOLEANS.get(str(flag).lower()) is not False

@@ -20,6 +20,7 @@ _NULL_IDS = frozenset(("", "null", "(null)", "<null>", "[null]", "\\n", "n/a", "
 # These may be real ids, but as a case id they would join unrelated rows.
 _NULL_CASE_IDS = _NULL_IDS | {"-", "na", "none", "nil"}
 _UUID = re.compile(r"[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}", re.IGNORECASE)
+_GROUPED_NUMBER = re.compile(r"[1-9]\d{0,2}((,\d{3})+|(\.\d{3}){2,})")
 # The widths to which a system may pad its numeric ids with zeros.
 ALL_ID_WIDTHS = range(2, 21)
 _MAX_EXACT_FLOAT = 2**53
@@ -49,11 +50,24 @@ def respell_number(row_id: str) -> str | None:
 
 
 def list_equivalent_ids(row_id: str, widths: Iterable[int] = ALL_ID_WIDTHS) -> set[str]:
-    """Return a number without its leading zeros and with those of `widths`, or a UUID in either case."""
-    if (digits := normalize_case_id(row_id)).isdecimal():
+    """Return the ids that a spreadsheet or a database may have turned into `row_id`.
+
+    A number may have lost leading zeros, and is padded to each of `widths`. It may have gained separators or,
+    like any id, an apostrophe. A UUID may have another letter case, or braces.
+    """
+    ids = {text := row_id.removeprefix("'")}
+    digits = re.sub(r"\D", "", text) if _GROUPED_NUMBER.fullmatch(text) else normalize_case_id(text)
+    if digits.isdecimal():
         digits = digits.lstrip("0") or "0"
-        return {digits, *(digits.zfill(width) for width in widths if width > len(digits))} - {row_id}
-    return {row_id.lower(), row_id.upper()} - {row_id} if _UUID.fullmatch(row_id) else set()
+        ids |= {digits, *(digits.zfill(width) for width in widths if width > len(digits))}
+    elif _UUID.fullmatch(uuid := text.strip("{}")):
+        ids |= {pattern % each for each in (uuid.lower(), uuid.upper()) for pattern in ("%s", "{%s}")}
+    return ids - {row_id, ""}
+
+
+def is_damaged_id(text: str) -> bool:
+    """Return whether a spreadsheet has replaced the id with a rounded number or an error value."""
+    return bool(_ROUNDED_NUMBER.fullmatch(text) or _ERROR_VALUE.fullmatch(text))
 
 
 def normalize_case_id(text: str) -> str:

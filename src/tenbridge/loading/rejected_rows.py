@@ -16,12 +16,12 @@ def hide_stored_copies(client: Client, inventory: Inventory, *, dry_run: bool) -
     """Return the number of shared records that become private."""
     record_count = 0
     for rows in inventory.list_batches("error IS NOT NULL AND private AND id IS NOT NULL"):
-        ids = {each for row in rows for each in (row.get_id(), row.former_id) if each}
+        ids = {each for row in rows for each in (row.id, row.former_id, row.other_id) if each}
         stored = StoredRows(client, ids, ids)
         records = {
             stored_id: chunks
             for row in rows
-            for stored_id in filter(None, (row.id, row.former_id))
+            for stored_id in filter(None, (row.id, row.former_id, row.other_id))
             if (chunks := stored.list_chunks(stored_id))
             and not all(each.private for each in chunks)
             and _is_stored_copy(row, stored_id, inventory, stored)
@@ -38,7 +38,7 @@ def hide_stored_copies(client: Client, inventory: Inventory, *, dry_run: bool) -
 
 
 def _is_stored_copy(row: InputRow, stored_id: str, inventory: Inventory, stored: StoredRows) -> bool:
-    """An id that is derived from a position may hold another row, so the text must be equal."""
+    """A numbered id, or another spelling of the id, may hold another row, so the text must be equal."""
     if row.id_source != IdSource.POSITION and stored_id == row.id:
         return True
     return bool(row.content_size) and stored.has_text(stored_id, inventory.read_content(row).text)

@@ -148,7 +148,9 @@ def _respell_id(row: InputRow, stripped_id: str) -> str | None:
 
 
 def _reject_spelling(row: InputRow, other_id: str) -> None:
+    row.other_id = other_id
     row.reject(
         f"id={row.id!r} and id={other_id!r} may be one row, which would then have two copies; "
         "spell the id in one way, and delete the document with the other spelling"
+        + (", which becomes private only if it has the same text" if row.private else "")
     )

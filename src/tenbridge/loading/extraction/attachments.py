@@ -1,5 +1,6 @@
 """Reads a file within an e-mail, a PDF portfolio or a DOCX file."""
 
+import re
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import PurePath
@@ -24,9 +25,15 @@ _TYPES_BY_SUFFIX = {
     ".html": "text/html",
     ".xhtml": "text/html",
     ".mht": "message/rfc822",
+    ".ics": "text/calendar",
+    ".vcf": "text/vcard",
     ".rtf": "application/rtf",
 }
 _MARKUP_TYPES = ("text/rtf", "text/richtext", "text/enriched")
+# RFC 5545 and RFC 6350 fold long lines within words, and escape line breaks and separators.
+_FOLDED_TYPES = ("text/calendar", "text/vcard", "text/x-vcard")
+_FOLD = re.compile(rb"\r?\n[ \t]")
+_ESCAPE = re.compile(r"\\([nN,;\\])")
 
 
 @dataclass
@@ -64,6 +71,9 @@ class AttachmentReader:
         is_text = content_type.startswith("text/") and content_type not in _MARKUP_TYPES
         if not is_text and input_format in (None, InputFormat.PARQUET):
             raise UnreadableFileError(f"content_type={content_type or suffix!r} is not supported")
+        if content_type in _FOLDED_TYPES:
+            text = decode_text(_FOLD.sub(b"", content), charset, self.request.encoding, self.omissions)
+            return _ESCAPE.sub(lambda match: "\n" if match[1] in "nN" else match[1], text)
         if content_type != "text/html":
             return decode_text(content, charset, self.request.encoding, self.omissions)
         from tenbridge.loading.extraction.html import read_html

@@ -32,6 +32,7 @@ _LOSSY_DEFECTS = (
 )
 _ENCODED_MESSAGE_TYPE = "application/x-encoded-message"
 _WORD = re.compile(r"\w+")
+_ENCODED_WORD = r"=\?[!->@-~]*+\?[bBqQ]\?[ ->@-~]*+\?="
 _QUOTE_MARKS = re.compile(r"^>[> ]*", re.MULTILINE)
 _SOFT_LINE_BREAK = re.compile(r" \n(?=[^\n])")
 _PGP_MESSAGE = re.compile(r"-----BEGIN PGP MESSAGE-----.*?(?:-----END PGP MESSAGE-----|\Z)", re.DOTALL)
@@ -110,19 +111,28 @@ class _MessageReader:
             raise UnreadableFileError("the e-mail is encrypted, or signed opaquely; save it as plain MIME")
         _check_defects(part)
         if content_type == "multipart/alternative":
-            # Any alternative may be only a placeholder, so each that adds a word is kept.
-            words: set[str] = set()
-            for child in children:
-                for text in self._list_part_texts(child):
-                    if not words.issuperset(new_words := _WORD.findall(text)):
-                        words.update(new_words)
-                        yield text
+            yield from self._list_alternative_texts(children)
         elif part.is_multipart():
             is_message = content_type.startswith("message/")
             for child in children:
                 yield from self.list_message_texts(child) if is_message else self._list_part_texts(child)
         elif content_type not in _SIGNATURE_TYPES:
             yield from self._list_content_texts(part, content_type)
+
+    def _list_alternative_texts(self, parts: list[_Part]) -> Iterator[str]:
+        """Any alternative may be only a placeholder, so each that adds a word is kept.
+
+        If one hides text, the plain ones are dropped, because they repeat that text without its style.
+        """
+        hidden_text_count = self._omissions.hidden_text_count
+        texts_by_part = [(part, list(self._list_part_texts(part))) for part in parts]
+        has_hidden_text = self._omissions.hidden_text_count > hidden_text_count
+        words: set[str] = set()
+        for part, texts in texts_by_part:
+            for text in () if has_hidden_text and part.get_content_type() == "text/plain" else texts:
+                if not words.issuperset(new_words := _WORD.findall(text)):
+                    words.update(new_words)
+                    yield text
 
     def _list_content_texts(self, part: _Part, content_type: str) -> Iterator[str]:
         content = part.get_payload(decode=True)
@@ -155,7 +165,7 @@ class _MessageReader:
 
 def _split_header(value: str) -> list[tuple[bytes | str, str | None]]:
     """`decode_header` would take the byte 0x85 for a line break."""
-    parts = re.split(r"((?:=\?[!-~]+\?=[ \t]*(?==\?))*=\?[!-~]+\?=)", value)
+    parts = re.split(rf"({_ENCODED_WORD}(?:[ \t]*+{_ENCODED_WORD})*)", value)
     return [word for each in parts for word in (decode_header(each) if each.isascii() else [(each, None)])]
 
 

@@ -9,6 +9,7 @@ _MAX_NAMED_PARTS = 10
 
 class Omissions:
     def __init__(self, hidden_content: HiddenContent | None) -> None:
+        self.hidden_text_count = 0
         self._loads_hidden_content = hidden_content == HiddenContent.LOAD
         self._warnings: dict[str, None] = {}
         self._hidden_parts: dict[str, None] = {}
@@ -22,6 +23,7 @@ class Omissions:
             return text
         if any(map(str.isalnum, text)):
             self._hidden_parts[part] = None
+            self.hidden_text_count += 1
         return ""
 
     def list_warnings(self) -> list[str]:

@@ -106,6 +106,9 @@ def _read_pages(
         page = document[index]
         annotation_texts = read_annotations(page, index + 1, omissions)
         if raw.FPDFPage_GetAnnotCount(page):
+            # Flattening would replace the boxes that the page inherits with that of US Letter.
+            page.set_mediabox(*(box := page.get_bbox()))
+            page.set_cropbox(*box)
             # PDFium creates the missing appearances of annotations when it renders them.
             page.render(scale=1 / max(page.get_size())).close()
             # This draws form fields and annotations into the page, which shows them once it is loaded again.
@@ -113,7 +116,9 @@ def _read_pages(
                 page.close()
                 page = document[index]
         with closing(page):
-            result = read_page(page, index + 1, omissions, has_layers=has_layers)
+            result = read_page(
+                page, index + 1, omissions, sum(map(len, annotation_texts)), has_layers=has_layers
+            )
         yield result._replace(text="\n".join(filter(None, [result.text.strip(), *annotation_texts])))
 
 

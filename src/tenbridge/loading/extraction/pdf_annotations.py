@@ -8,8 +8,9 @@ from typing import Any
 from pypdfium2 import raw
 
 from tenbridge.loading.extraction.omissions import Omissions
+from tenbridge.loading.extraction.pdf_rendering import Rectangle, overlaps
 
-_COMB_FLAG = 1 << 24
+_PASSWORD_FLAG = 1 << 13
 
 
 def read_annotations(page: Any, page_number: int, omissions: Omissions) -> list[str]:
@@ -23,7 +24,10 @@ def read_annotations(page: Any, page_number: int, omissions: Omissions) -> list[
                 text, is_drawn = _read_annotation(page, annotation, page_number, omissions)
                 if not (is_visible and is_drawn):
                     raw.FPDFAnnot_SetFlags(annotation, flags | raw.FPDF_ANNOT_FLAG_HIDDEN)
-                texts += [text] if is_visible else []
+                raw.FPDFAnnot_GetRect(annotation, box := raw.FS_RECTF())
+                if not (is_visible and overlaps(_normalize_box(box), page.get_bbox())):
+                    text = omissions.filter_hidden_text(text, f"invisible text on page={page_number}")
+                texts.append(text)
             raw.FPDFPage_CloseAnnot(annotation)
     return texts
 
@@ -40,10 +44,12 @@ def _read_annotation(page: Any, annotation: Any, page_number: int, omissions: Om
                 if raw.FPDFAnnot_IsOptionSelected(form, annotation, index)
             ]
             return "\n".join(labels), False
-        if field_type == raw.FPDF_FORMFIELD_TEXTFIELD and (
-            raw.FPDFAnnot_GetFormFieldFlags(form, annotation) & _COMB_FLAG
-        ):
-            return _read_string(partial(raw.FPDFAnnot_GetFormFieldValue, form, annotation)), False
+        if field_type == raw.FPDF_FORMFIELD_TEXTFIELD:
+            # The appearance ends where a viewer scrolls, and spaces out the characters of a comb.
+            value = _read_string(partial(raw.FPDFAnnot_GetFormFieldValue, form, annotation))
+            if raw.FPDFAnnot_GetFormFieldFlags(form, annotation) & _PASSWORD_FLAG:
+                return omissions.filter_hidden_text(value, f"a password on page={page_number}"), False
+            return value, not value
         return "", True
     if subtype == raw.FPDF_ANNOT_FILEATTACHMENT:
         omissions.add_warning(f"the file that is attached to page={page_number} is not loaded")
@@ -54,6 +60,11 @@ def _read_annotation(page: Any, annotation: Any, page_number: int, omissions: Om
     if subtype in (raw.FPDF_ANNOT_LINK, raw.FPDF_ANNOT_POPUP):
         return "", subtype == raw.FPDF_ANNOT_LINK
     return omissions.filter_hidden_text(contents, f"notes on page={page_number}"), True
+
+
+def _normalize_box(box: Any) -> Rectangle:
+    (left, right), (bottom, top) = sorted((box.left, box.right)), sorted((box.bottom, box.top))
+    return left, bottom, right, top
 
 
 def _read_string(read: Callable[[Any, int], int]) -> str:

@@ -1,6 +1,8 @@
 """The characters of a PDF page with their positions, and which of them a rendering of the page shows."""
 
 import ctypes
+import math
+import re
 import unicodedata
 from collections.abc import Iterator
 from typing import Any
@@ -11,14 +13,16 @@ from pypdfium2 import raw
 
 from tenbridge.loading.extraction.pdf_rendering import Rendering, get_area, get_page_bounds
 
-# Of 255 grey levels. An area with no more contrast than this shows no glyph.
+# Of 255 levels per colour. An area with no more contrast than this shows no glyph.
 _MAX_UNIFORM_CONTRAST = 8
 # A lower or narrower shape, such as a table's rule, covers no glyph.
 _MIN_COVER_POINTS = 3
 # Images above this share of the page are a scan, and the text under them is that of an OCR program.
 _MAX_COVERING_IMAGE_SHARE = 0.5
+_MIN_UPRIGHT_COSINE = 0.9
 # The standard fonts, which PDFium includes, have no glyphs for other scripts.
 _LAST_LATIN_CODE = 0x17F
+_RIGHT_TO_LEFT_WORD = re.compile("[\u05d0-\u05ea\u0621-\u065f\u066e-\u06d3\ufb1d-\ufdf9\ufe70-\ufefc]{2,}")
 _COMBINING_ACCENTS = dict(
     zip(
         "`\xb4\u02c6\u02dc\xaf\u02d8\u02d9\xa8\u02da\u02dd\u02c7\xb8\u02db",
@@ -69,6 +73,15 @@ class PageGlyphs:
                     letter = characters[other].replace("\u0131", "i") + _COMBINING_ACCENTS[characters[index]]
                     characters[index], characters[other] = "", unicodedata.normalize("NFC", letter)
                     break
+
+    def order_right_to_left_words(self) -> None:
+        """PDFium reverses the words that Chromium has already marked as reversed, so positions decide."""
+        for match in _RIGHT_TO_LEFT_WORD.finditer("".join([each[:1] or " " for each in self.characters])):
+            start, stop = match.span()
+            first, last = self.boxes[start], self.boxes[stop - 1]
+            is_upright = math.cos(raw.FPDFText_GetCharAngle(self._text_page, start)) > _MIN_UPRIGHT_COSINE
+            if is_upright and first[:2].mean() < last[0]:
+                self.characters[start:stop] = self.characters[start:stop][::-1]
 
     def select_hidden(self, *, has_layers: bool) -> NDArray[np.bool_]:
         """Return the mask of the characters that are cropped, covered, colourless or in a disabled layer."""
@@ -134,8 +147,8 @@ class PageGlyphs:
             return False
         # A visible bar has an edge beside its long sides, and a thin one may be drawn in the next pixel.
         dx, dy = (1, 0) if right - left < top - bottom else (0, 1)
-        pixels = rendering.get_pixels(left - dx, right + dx, bottom - dy, top + dy)
-        return int(np.ptp(pixels)) <= _MAX_UNIFORM_CONTRAST and self._is_renderable(index)
+        contrast = rendering.measure_contrast(left - dx, right + dx, bottom - dy, top + dy)
+        return contrast <= _MAX_UNIFORM_CONTRAST and self._is_renderable(index)
 
     def _is_renderable(self, index: int) -> bool:
         if ord(self.characters[index][0]) <= _LAST_LATIN_CODE:

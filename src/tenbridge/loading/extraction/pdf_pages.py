@@ -9,7 +9,7 @@ from pypdfium2 import raw
 
 from tenbridge.loading.extraction.omissions import MIN_PICTURE_AREA_SHARE, Omissions
 from tenbridge.loading.extraction.pdf_glyphs import PageGlyphs
-from tenbridge.loading.extraction.pdf_rendering import Rectangle, get_area, get_page_bounds
+from tenbridge.loading.extraction.pdf_rendering import get_area, get_page_bounds, overlaps
 
 # A page with no more text than this between its margins, and this much of it under images, is scanned.
 MAX_STAMP_CHARACTERS = 40
@@ -36,7 +36,10 @@ class PageText(NamedTuple):
     is_full: bool
 
 
-def read_page(page: Any, number: int, omissions: Omissions, *, has_layers: bool) -> PageText:
+def read_page(
+    page: Any, number: int, omissions: Omissions, typed_count: int, *, has_layers: bool
+) -> PageText:
+    """`typed_count` counts the characters of the page's form fields and annotations."""
     glyphs = PageGlyphs(page)
     is_hidden = glyphs.select_hidden(has_layers=has_layers)
     is_shown = glyphs.is_printed & ~is_hidden
@@ -54,6 +57,7 @@ def read_page(page: Any, number: int, omissions: Omissions, *, has_layers: bool)
     if hidden_text and not omissions.filter_hidden_text(hidden_text, f"invisible text on page={number}"):
         for index in hidden_indexes:
             characters[index] = "\0"
+    glyphs.order_right_to_left_words()
     text = re.sub(r"\0[\0 ]*", " ", "".join(characters)).translate(_CHARACTERS)
     # PDFium gives a character outside the BMP as two surrogates.
     text = text.encode("utf-16", "surrogatepass").decode("utf-16", "replace")
@@ -61,7 +65,7 @@ def read_page(page: Any, number: int, omissions: Omissions, *, has_layers: bool)
         text = _WRAPPED_WORD.sub(_restore_hyphens, text)
     _, bottom, _, top = page.get_bbox()
     is_full = bool(is_shown.any() and glyphs.boxes[is_shown, 2].min() < (bottom + top) / 2)
-    return PageText(text, _check_graphics(page, number, glyphs, is_shown, omissions), is_full)
+    return PageText(text, _check_graphics(page, typed_count, glyphs, is_shown, omissions), is_full)
 
 
 def _has_word(indexes: list[int]) -> bool:
@@ -78,7 +82,7 @@ def _restore_hyphens(match: re.Match[str]) -> str:
 
 
 def _check_graphics(
-    page: Any, number: int, glyphs: PageGlyphs, is_shown: NDArray[np.bool_], omissions: Omissions
+    page: Any, typed_count: int, glyphs: PageGlyphs, is_shown: NDArray[np.bool_], omissions: Omissions
 ) -> str | None:
     """Return the page's defect, or warn of a picture beside its text."""
     left, bottom, right, top = page.get_bbox()
@@ -88,7 +92,7 @@ def _check_graphics(
         get_area(page.get_bbox()),
     )
     body = left + dx, bottom + dy, right - dx, top - dy
-    body_count = (is_shown & glyphs.select_within(*body)).sum()
+    body_count = typed_count + (is_shown & glyphs.select_within(*body)).sum()
     unread_area = 0.0
     images = list(map(get_page_bounds, page.get_objects([raw.FPDF_PAGEOBJ_IMAGE])))
     if sum(map(get_area, images)) >= MIN_PICTURE_AREA_SHARE * page_area:
@@ -107,14 +111,10 @@ def _check_graphics(
         paths = (
             each
             for each in page.get_objects([raw.FPDF_PAGEOBJ_PATH])
-            if _overlaps(get_page_bounds(each), body)
+            if overlaps(get_page_bounds(each), body)
         )
         if not body_count and sum(map(raw.FPDFPath_CountSegments, paths)) >= _MIN_OUTLINE_SEGMENTS:
             return "drawings without text"
     if unread_area >= MIN_PICTURE_AREA_SHARE * page_area:
         omissions.add_warning("the text of pictures is not loaded")
     return None
-
-
-def _overlaps(first: Rectangle, second: Rectangle) -> bool:
-    return all(first[axis] < second[axis + 2] and second[axis] < first[axis + 2] for axis in (0, 1))

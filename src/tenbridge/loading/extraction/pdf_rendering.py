@@ -16,7 +16,7 @@ Rectangle = tuple[float, float, float, float]
 
 
 class Rendering:
-    """The page in grey levels, at one pixel per point unless it is very large."""
+    """The page in colour, at one pixel per point unless it is very large."""
 
     def __init__(self, page: Any) -> None:
         page.set_rotation(0)
@@ -43,24 +43,26 @@ class Rendering:
         left, right, bottom, top = (each[:, None] for each in boxes.T)
         columns = self._to_columns(left + (right - left) * _SAMPLE_OFFSETS)
         rows = self._to_rows(bottom + (top - bottom) * _SAMPLE_OFFSETS)
-        return np.asarray(np.ptp(self._pixels[rows[:, :, None], columns[:, None, :]], axis=(1, 2)))
+        return np.asarray(
+            np.ptp(self._pixels[rows[:, :, None], columns[:, None, :]], axis=(1, 2)).max(axis=1)
+        )
 
-    def get_pixels(self, *box: float) -> NDArray[np.uint8]:
-        return self._pixels[self._to_slices(*box)]
+    def measure_contrast(self, *box: float) -> int:
+        return int(np.ptp(self._pixels[self._to_slices(*box)], axis=(0, 1)).max())
 
     def render_area(self, *box: float) -> NDArray[np.uint8]:
         return self._render_slices(*self._to_slices(*box))
 
     def _render_slices(self, rows: slice, columns: slice) -> NDArray[np.uint8]:
-        pixels = np.full((rows.stop - rows.start, columns.stop - columns.start), 255, np.uint8)
-        height, width = pixels.shape
-        bitmap = raw.FPDFBitmap_CreateEx(width, height, raw.FPDFBitmap_Gray, pixels.ctypes.data, width)
+        pixels = np.full((rows.stop - rows.start, columns.stop - columns.start, 4), 255, np.uint8)
+        height, width, _ = pixels.shape
+        bitmap = raw.FPDFBitmap_CreateEx(width, height, raw.FPDFBitmap_BGRx, pixels.ctypes.data, 4 * width)
         page_height, page_width = self._shape
         raw.FPDF_RenderPageBitmap(
             bitmap, self._page, -columns.start, -rows.start, page_width, page_height, 0, raw.FPDF_ANNOT
         )
         raw.FPDFBitmap_Destroy(bitmap)
-        return pixels
+        return pixels[:, :, :3]
 
     def _to_slices(self, left: float, right: float, bottom: float, top: float) -> tuple[slice, slice]:
         first_row, last_row = self._to_rows(np.array([top, bottom])).tolist()
@@ -85,3 +87,7 @@ def get_page_bounds(page_object: Any) -> Rectangle:
 def get_area(bounds: Rectangle) -> float:
     left, bottom, right, top = bounds
     return (right - left) * (top - bottom)
+
+
+def overlaps(first: Rectangle, second: Rectangle) -> bool:
+    return all(first[axis] < second[axis + 2] and second[axis] < first[axis + 2] for axis in (0, 1))

@@ -3,6 +3,7 @@
 Only the known inline elements join their neighbours. Any other element separates words.
 """
 
+import math
 import re
 import zipfile
 from collections.abc import Iterator
@@ -24,6 +25,8 @@ from tenbridge.loading.options import InputFormat
 _RELATIONSHIP_NAMESPACE = "{http://schemas.openxmlformats.org/officeDocument/2006/relationships}"
 _TEXT_PARTS = ("footnotes", "endnotes", "comments", "header", "footer")
 _A4_AREA_EMU = 7_560_000 * 10_692_000
+_POINT_EMU = 12_700
+_VML_SIZE = re.compile(r"(?<![\w-])(width|height):(\d+(?:\.\d+)?)pt")
 _INLINE_ELEMENT = re.compile(
     r"r|hyperlink|ins|moveTo|smartTag|sdt|sdtContent|fldSimple|fldChar|ffData|customXml|bdo|dir|ruby|rubyBase"
     r"|Choice|Fallback|body|txbxContent|softHyphen|lastRenderedPageBreak|proofErr|annotationRef"
@@ -60,10 +63,7 @@ class _DocumentReader:
         self._parts_by_kind = {
             kind: name for kind, name in self._relationships.values() if name in archive.NameToInfo
         }
-        may_have_backdrop = next(root.iter("{*}background", "{*}anchor", "{*}pict"), None) is not None
-        self._styles = RunStyles(
-            archive, self._parts_by_kind.get("styles"), may_have_backdrop=may_have_backdrop
-        )
+        self._styles = RunStyles(archive, self._parts_by_kind.get("styles"), root, self._omissions)
         self._floating_texts: list[str] = []
         # The notes and comments, by element name and id, whose references are hidden or deleted.
         self._hidden_notes: set[tuple[str, str]] = set()
@@ -98,7 +98,7 @@ class _DocumentReader:
     def _read_block(self, element: Any) -> str:
         """Return the text of the children of `element`, and then that of the shapes among them."""
         outer_texts, self._floating_texts = self._floating_texts, []
-        text = self._read_children(element).rstrip(" ")
+        text = self._read_children(element)
         floating_texts, self._floating_texts = self._floating_texts, outer_texts
         return "\n".join([text, *filter(None, map(str.strip, floating_texts))])
 
@@ -114,7 +114,9 @@ class _DocumentReader:
             text = self._omissions.filter_hidden_text(self._read_block(element), "hidden or invisible text")
             return text or " " * (not is_true(get_value(element, "rPr", "vanish")))
         if name == "p":
-            return self._read_block(element) + "\n"
+            is_joined = find_child(element, "pPr", "rPr", "del") is not None
+            text = self._read_block(element)
+            return text if is_joined and "\n" not in text else f"{text}\n"
         if _INLINE_ELEMENT.fullmatch(name):
             return self._read_children(element)
         if _SKIPPED_ELEMENT.fullmatch(name) or name in _NOTE_REFERENCES:
@@ -178,6 +180,10 @@ class _DocumentReader:
                 self._omissions.add_warning(f"the embedded object {part!r} is not loaded")
         for extent in element.iterfind("*/{*}extent") if element.find(".//{*}blip") is not None else ():
             if float(extent.get("cx")) * float(extent.get("cy")) >= MIN_PICTURE_AREA_SHARE * _A4_AREA_EMU:
+                self._omissions.add_warning("the text of pictures is not loaded")
+        for shape in element.iterfind(".//{*}imagedata/.."):
+            size = dict(_VML_SIZE.findall(shape.get("style", "")))
+            if math.prod(map(float, size.values())) * _POINT_EMU**2 >= MIN_PICTURE_AREA_SHARE * _A4_AREA_EMU:
                 self._omissions.add_warning("the text of pictures is not loaded")
         text = "\n".join(lines)
         is_hidden = any(is_true(each.get("hidden")) for each in element.iterfind("*/{*}docPr")) or any(

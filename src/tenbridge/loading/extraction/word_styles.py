@@ -1,11 +1,11 @@
 """Decides whether Word shows a run of text."""
 
 import zipfile
-from collections.abc import Iterator
 from functools import cached_property
 from typing import Any
 
 from tenbridge.loading.extraction.office import is_true, parse_part
+from tenbridge.loading.extraction.omissions import Omissions
 
 WORD_NAMESPACE = "{http://schemas.openxmlformats.org/wordprocessingml/2006/main}"
 VALUE = f"{WORD_NAMESPACE}val"
@@ -28,56 +28,72 @@ def get_value(element: Any, *names: str) -> str | None:
 
 
 class RunStyles:
-    """`may_have_backdrop` says that a shape or a page colour can lie behind any text."""
-
-    def __init__(self, archive: zipfile.ZipFile, styles_part: str | None, *, may_have_backdrop: bool) -> None:
+    def __init__(
+        self, archive: zipfile.ZipFile, styles_part: str | None, root: Any, omissions: Omissions
+    ) -> None:
         self._archive = archive
         self._part = styles_part
-        self._may_have_backdrop = may_have_backdrop
-        # Parsing the styles takes longer than the text of a short document.
+        self._root = root
+        self._omissions = omissions
+        # Parsing the styles takes longer than the text of a short document that uses none.
         self._has_hidden_style = styles_part is not None and b"vanish" in archive.read(styles_part)
 
     def is_hidden(self, run: Any) -> bool:
-        properties = find_child(run, "rPr")
-        vanish = get_value(properties, "vanish")
-        if vanish is None and self._has_hidden_style:
-            vanish = next(
-                filter(None, (get_value(each, "rPr", "vanish") for each in self._list_styles(run))), None
-            )
-        return is_true(vanish) or (properties is not None and self._has_background_color(run, properties))
-
-    def _has_background_color(self, run: Any, properties: Any) -> bool:
-        """Recognise white text on the page, and text that is blacked out with a highlight or shading."""
-        color = (get_value(properties, "color") or "auto").lower()
-        if (highlight := get_value(properties, "highlight")) not in (None, "none"):
+        """Recognise hidden text, and text in the colour of its highlight, its shading or the page."""
+        paragraph = next(run.iterancestors(f"{WORD_NAMESPACE}p"), None)
+        character_styles = self._list_styles(get_value(run, "rPr", "rStyle"))
+        default_id = "" if self._has_hidden_style else None
+        paragraph_styles = self._list_styles(get_value(paragraph, "pPr", "pStyle") or default_id)
+        sources = (run, *character_styles, *paragraph_styles)
+        if not (
+            properties := [each for source in sources if (each := find_child(source, "rPr")) is not None]
+        ):
+            return False
+        if is_true(_get_first_value(properties, "vanish")):
+            return True
+        color = (_get_first_value(properties, "color") or "auto").lower()
+        if (highlight := _get_first_value(properties, "highlight")) not in (None, "none"):
             return _NAMED_COLORS.get(highlight) == (_BLACK if color == "auto" else color)
         if color == "auto":
             return False
-        paragraph = next(run.iterancestors(f"{WORD_NAMESPACE}p"), None)
-        cell = next(run.iterancestors(f"{WORD_NAMESPACE}tc"), None)
-        for each in (properties, find_child(paragraph, "pPr"), find_child(cell, "tcPr")):
-            if (fill := _get_fill(each)) is not None:
-                return fill == color
-        if color != _WHITE or self._may_have_backdrop:
-            return False
-        containers = [*self._list_styles(run), *run.iterancestors(f"{WORD_NAMESPACE}tbl")]
-        is_shaded = any(True for each in containers for _ in each.iter(f"{WORD_NAMESPACE}shd"))
-        return not is_shaded and next(run.iterancestors(f"{WORD_NAMESPACE}txbxContent"), None) is None
+        properties += [find_child(each, "pPr") for each in (paragraph, *paragraph_styles)]
+        return self._has_color_of_fill(run, color, properties)
 
-    def _list_styles(self, run: Any) -> Iterator[Any]:
-        """Yield the styles of the run, its paragraph and its table, each before its base."""
-        paragraph = next(run.iterancestors(f"{WORD_NAMESPACE}p"), None)
-        table = next(run.iterancestors(f"{WORD_NAMESPACE}tbl"), None)
-        seen_ids = set()
-        for style_id in (
-            get_value(run, "rPr", "rStyle"),
-            get_value(paragraph, "pPr", "pStyle") or "",
-            get_value(table, "tblPr", "tblStyle"),
-        ):
-            while style_id not in seen_ids and (style := self._styles.get(style_id)) is not None:
-                seen_ids.add(style_id)
-                yield style
-                style_id = get_value(style, "basedOn")
+    def _has_color_of_fill(self, run: Any, color: str, properties: list[Any]) -> bool:
+        is_uncertain = False
+        for container in run.iterancestors("{*}tc", "{*}tbl", "{*}txbxContent"):
+            if container.tag.endswith("txbxContent"):
+                is_uncertain = True
+                break
+            properties += [find_child(container, "tcPr"), find_child(container, "tblPr")]
+            styles = self._list_styles(get_value(container, "tblPr", "tblStyle")) if color == _WHITE else []
+            is_uncertain |= any(next(each.iter("{*}shd"), None) is not None for each in styles)
+        if (fill := next(filter(None, map(_get_fill, properties)), None)) is not None:
+            return fill == color
+        if color == _WHITE and (is_uncertain or self._has_backdrop):
+            self._omissions.add_warning(
+                "white text is loaded, because a shape or a style may colour its background"
+            )
+            return False
+        return color == _WHITE
+
+    def _list_styles(self, style_id: str | None) -> list[Any]:
+        """Return the style, and then its bases."""
+        styles: dict[str, Any] = {}
+        while style_id is not None and style_id not in styles and style_id in self._styles:
+            styles[style_id] = self._styles[style_id]
+            style_id = get_value(styles[style_id], "basedOn")
+        return list(styles.values())
+
+    @cached_property
+    def _has_backdrop(self) -> bool:
+        """Return whether the page has a colour, or a shape lies behind the text."""
+        background = find_child(self._root, "background")
+        return (
+            (background is not None and background.get(f"{WORD_NAMESPACE}color", "").lower() != _WHITE)
+            or any(is_true(each.get("behindDoc")) for each in self._root.iter("{*}anchor"))
+            or any("z-index:-" in each.get("style", "") for each in self._root.iterfind(".//{*}pict/*"))
+        )
 
     @cached_property
     def _styles(self) -> dict[str | None, Any]:
@@ -90,6 +106,10 @@ class RunStyles:
                 if is_default and style.get(f"{WORD_NAMESPACE}type") == "paragraph":
                     styles[""] = style
         return styles
+
+
+def _get_first_value(properties: list[Any], name: str) -> str | None:
+    return next(filter(None, (get_value(each, name) for each in properties)), None)
 
 
 def _get_fill(properties: Any) -> str | None:

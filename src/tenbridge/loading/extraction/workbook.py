@@ -36,7 +36,8 @@ ROWS_PER_REPLY = 256
 _CHARACTER_ESCAPE = re.compile(r"_x([0-9A-Fa-f]{4})_")
 # A digit, a literal text, or a colour or locale. Any other token makes the format one of a quantity.
 _FORMAT_TOKEN = re.compile(r'(0)|"([^"]*)"|\\(.)|([-+ ():/])|\[[^]<>=]*\]|(.)')
-_EMPTY_FORMAT = re.compile(r";;;+")
+# A section of a format without a placeholder: only fill characters, literals and colours.
+_BLANK_SECTION = re.compile(r'(?:[*_\\].|"[^"]*"|\[[A-Za-z]{3,}\d*\]|[ -])*')
 _COLOR_NAMES = {
     **dict.fromkeys([("rgb", "FFFFFF"), ("theme", 0), ("indexed", 1), ("indexed", 9)], "white"),
     **dict.fromkeys([("rgb", "000000"), ("theme", 1), ("indexed", 0), ("indexed", 8)], "black"),
@@ -220,7 +221,7 @@ def _apply_formats(row: SheetRow, source_cells: Any) -> None:
     for index, value in enumerate(row.cells):
         if value is None or (number_format := source_cells[index].number_format) == "General":
             continue
-        if _EMPTY_FORMAT.fullmatch(number_format):
+        if _hides_value(number_format, isinstance(source_cells[index].value, str)):
             row.hidden_indexes.append(index)
         elif type(value) is int and value >= 0 and (literals := _split_padded_format(number_format)):
             digits = str(value).zfill(digit_count := len(literals) - 1)
@@ -228,6 +229,15 @@ def _apply_formats(row: SheetRow, source_cells: Any) -> None:
             row.cells[index] = "".join(map("".join, zip(literals, groups, strict=True))).strip()
             if number_format.strip("0"):
                 row.unformatted_numbers[index] = value
+
+
+@lru_cache(maxsize=1_024)
+def _hides_value(number_format: str, is_text: bool) -> bool:
+    """The first section formats a positive number, and the fourth a text. A quoted label is a value too."""
+    sections = number_format.split(";")
+    section = sections[3 * is_text] if len(sections) > 3 * is_text else "@"
+    has_label = not is_text and any(map(str.isalpha, re.sub(r"\[.*?\]", "", section)))
+    return bool(number_format and _BLANK_SECTION.fullmatch(section)) and not has_label
 
 
 @lru_cache(maxsize=1_024)

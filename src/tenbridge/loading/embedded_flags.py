@@ -1,0 +1,55 @@
+"""Recognises a table with private rows in a text file, which is shared as a whole.
+
+This is a heuristic, so its only effect is the rejection of that file.
+"""
+
+import csv
+import io
+import re
+from contextlib import suppress
+
+from tenbridge.loading.flag_columns import is_flag_name
+from tenbridge.loading.headers import DELIMITERS
+from tenbridge.loading.values import BOOLEANS
+
+_JSON_FLAG = re.compile(r'"(?:is_?)?private"\s*:\s*"?(?:true|yes|1)\b')
+_MAX_HEADER_LENGTH = 10_000
+# Each costs a pass over the text.
+_MAX_FLAG_COLUMNS = 16
+
+
+def has_private_row(text: str) -> bool:
+    if "privat" not in (text := text.lower()):
+        return False
+    if _JSON_FLAG.search(text):
+        return True
+    offset = 0
+    offsets_by_column: dict[tuple[str, int, int], int] = {}
+    for line in io.StringIO(text):
+        offset += len(line)
+        for delimiter in DELIMITERS if "privat" in line and len(line) <= _MAX_HEADER_LENGTH else ():
+            for index, cell in enumerate(line.split(delimiter) if delimiter in line else ()):
+                if "privat" in cell and is_flag_name(cell.strip(' "\r\n')):
+                    offsets_by_column.setdefault((delimiter, index, line.count(delimiter) + 1), offset)
+    columns = list(offsets_by_column.items())[:_MAX_FLAG_COLUMNS]
+    return any(_has_true_cell(text[offset:], *column) for column, offset in columns)
+
+
+def _has_true_cell(text: str, delimiter: str, index: int, width: int) -> bool:
+    """The text of a workbook omits empty cells, so a flag there may be further to the left."""
+    is_cell_text = delimiter == "|"
+    with suppress(csv.Error):
+        for cells in csv.reader(
+            io.StringIO(text, newline=""),
+            delimiter=delimiter,
+            quoting=csv.QUOTE_NONE if is_cell_text else csv.QUOTE_MINIMAL,
+        ):
+            if len(cells) == width and BOOLEANS.get(cells[index].strip()):
+                return True
+            if (
+                is_cell_text
+                and len(cells) < width
+                and any(BOOLEANS.get(each.strip()) for each in cells[1 : index + 1])
+            ):
+                return True
+    return False
