@@ -7,6 +7,8 @@ and up to 750 ms for an account number with a frequent word. The target of 400M 
 **Method.** `python -m benchmarks.index.scan`, 1,000 queries of the mix with seed 2, which was also used for tuning. Times are CPU
 ms on a busy Zen 5 virtual machine. Runs differ by up to 1.5 times, so compare within a table, whose variants alternated.
 
+Reduced efforts other than the first search were [removed later](bugs/recall-on-templated-text.md), because they missed hits on templated text.
+
 ## The design
 
 1. The inner product is at most the product of the norms. For most queries that bound is enough, because the k-th score is

@@ -50,3 +50,35 @@ Calibration with paragraphs, which the report proposed, made one layout worse: m
 The doubling adds at most 0.002 where the other two apply, but 0.01 to 0.03 for kinds that calibration lacked, at about 5% of a dense search. It stays for the kinds that nobody has tried.
 
 Deleting the hybrid search's estimate altogether gave no better recall, and cost 57% on real text and 20% on the synthetic corpus.
+
+## Cost
+
+Mean CPU ms of 0.2.0, of 5c0e1317, and of that commit on the segments of 0.2.0. The builds alternated, as [the manual](../../docs/performance/scan.md) describes.
+
+| | Synthetic 10M | Text 10M | Notes 10M | Letters 3M |
+|---|---|---|---|---|
+| Hybrid, the mix | 0.71, 0.73, 0.76 | 2.48, 2.66, 3.68 | 2.30, 2.27, 3.38 | 5.90, 5.83, 5.77 |
+| Its p99 | 2.0, 2.3, 4.0 | 8.7, 14.8, 45.5 | 11.0, 11.2, 23.1 | 31.8, 30.6, 30.5 |
+| Short | 0.66, 0.68, 0.69 | 2.21, 2.23, 2.33 | 1.74, 1.72, 2.79 | 3.64, 3.60, 3.48 |
+| Long, k=100 | 1.29, 1.39, 1.33 | 4.87, 6.57, 15.9 | 9.10, 8.91, 9.24 | 25.4, 24.8, 24.5 |
+| Identifier | 0.81, 0.77, 1.97 | | 2.28, 2.34, 8.47 | 1.92, 3.12, 5.60 |
+| Identifier and a frequent word | 3.33, 4.69, 6.23 | 9.34, 9.20, 34.6 | 2.55, 2.69, 10.6 | 2.35, 4.50, 8.97 |
+| Two rare terms and frequent words | 7.00, 8.81, 10.5 | 12.3, 13.3, 34.3 | 7.91, 9.56, 27.1 | 2.64, 4.81, 9.92 |
+| Paragraph | 1.13, 1.10, 1.07 | 4.52, 7.72, 17.1 | 6.95, 6.73, 6.54 | 15.7, 15.3, 15.0 |
+| Dense, short | 0.55, 0.69, 1.56 | 6.44, 6.48, 28.6 | 1.74, 2.23, 5.23 | 3.14, 4.15, 4.96 |
+| Dense, paragraph | 0.43, 0.53, 1.14 | 5.33, 5.75, 23.6 | 1.64, 2.41, 3.11 | 4.25, 5.60, 5.89 |
+| Build, µs per row | 80, 96 | 83, 93 | 80, 94 | 123, 138 |
+
+Where templates hide remarks, an off-topic vector search reads most of the postings: up to four times the former cost at 250,000 letters. Hybrid searches pay that too, although their terms would find such hits.
+A second effort for them would save it. On real text, long hybrid queries now complete their vector search more often, which raises the mix's p99.
+
+## Related reports
+
+- **A letter's own text missed it.** Searches of reduced effort skipped the lists that hold a copy of the query. Only the estimate still does.
+- **Above k=240 the estimate was never completed.** The count of dependent hits is no longer divided by k.
+- **A filter on another subject** had 0.885 to 0.96. It is now a kind of the scan benchmark.
+- **A letter's own text is not always its top hit, even with `exact`.** That is the ranking, not recall: only 16 terms are scored, and BM25 prefers a shorter letter. It is unchanged.
+- **An excluded phrase of a template gets `limit_exceeded`.** The refusal names its cause, and is unchanged.
+
+**Tests.** `tests/index/test_templated_text.py` checks five kinds of query on three layouts in two builds. In `tests/index/test_query_kinds.py`: `test_lists_are_added_while_they_give_hits` and
+`test_segment_of_the_first_calibration_gets_a_reserve_until_it_is_built_again`.
