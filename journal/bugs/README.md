@@ -322,6 +322,7 @@ One file per bug, with its cause, fix and test.
 - [After a restore from nothing, puts were shared despite `default_private`](restore-shares-default-private-puts.md)
 - [A restore with a waiting version stops training and rollouts](restore-with-waiting-version-stops-training.md)
 - [A case deletion with a restored key gets 200 and deletes nothing](restored-key-drops-case-deletion.md)
+- [A retry under a restored key kept the row's legacy chunks](restored-key-skips-legacy-chunks.md)
 - [`--resume` skipped or rejected rows that the site lacked](resume-trusts-checkpoint.md)
 - [A request of an interrupted load undid a later delete](resumed-load-revives-deleted-row.md)
 - [Restores lost the weights of retired versions](retired-weights-lost.md)

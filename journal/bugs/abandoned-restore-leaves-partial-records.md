@@ -19,4 +19,6 @@ A first chunk alone may be a legacy row. It is removed only if it was imported a
 
 **Cost.** Abandoning an import reads all documents of the shard once. **Left:** a legacy row can lack some of its chunks. They are separate, linked documents, so a delete removes the rest.
 
+The tester's script now needs `--accept-revived`, because it restores the same backup after deleting all records.
+
 **Test.** `test_abandoned_import_keeps_only_whole_records` in `tests/backup/test_partial_restore.py`.

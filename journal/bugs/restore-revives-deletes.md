@@ -58,13 +58,22 @@ The copy changes no document, so none of the six losses above can recur. Its wor
 | Derive the history from dead rows | An erasure removes their ids |
 | Make revived documents private by itself | It would hide the first half of a lost replacement, and deleted texts would still be served within the bank |
 
+Testers and a second reading found four gaps in the first version:
+
+| Gap | Fix |
+|---|---|
+| Rolled-back disks reuse a term, so their new entries passed for the lost ones | A removal names its leader's id |
+| Only the reopening gateway was asked, although it may have been emptied | The leader of shard 0 collects a report from every running gateway |
+| A private put or case deletion after `accept-loss` found no row, and was not recorded, so a later discard undid it | Every private put is recorded. A shard that has lost data also records the hashes of deleted cases, with up to 2,048 exceptions. |
+| A site that imported a backup of younger hosts had lower terms, so that backup seemed to hold its later deletes | Such a removal names the backup's generation, and is not compared with it |
+
 **Revocations** are final, so they are repeated without asking: the gateway's copy of the policy now holds them. That needs no feature level. The copy already kept later restrictions of the policy.
 
 **Cost.** A delete, a private put and a withdrawal wait for one more call. The median of 300 single deletes was 6.0, 7.4 and 6.4 ms with it, and 6.2, 5.6 and 6.0 ms without, alternately, on three nodes of a machine at a load of 27 on 32 cores.
-A refusal for 100,000 revived documents of 200,000 took 0.38 to 0.46 s. A backup without positions makes an id that was deleted and saved again before it count as revived.
-Each removed document takes 20 bytes for ever in its shard and on each gateway. A reopening after a loss hashes the live ids of each shard that has lost a removal. A gateway also reads the tokens' revision once a second.
+A refusal for 100,000 revived documents of 200,000 took 0.38 to 0.46 s, before that wait was added. A backup without positions makes an id that was deleted and saved again before it count as revived.
+A reopening waits up to a second for the gateways' polls. Each removed document and each private put takes 20 bytes for ever in its shard and on each gateway. A reopening after a loss hashes the live ids of each shard that has lost a removal. A gateway also reads the tokens' revision once a second.
 
-**Still open.** If every gateway loses its disk with the nodes, the remaining inputs equal those of a site that never had the delete, so no fix is possible. The copy is also empty before the finalisation and after a change of the shard count.
+**Still open.** If every gateway that has the copy is stopped, or loses its disk with the nodes, the remaining inputs equal those of a site that never had the delete, so no fix is possible. The copy is also empty before the finalisation and after a change of the shard count.
 A lost put that only changed a text or its metadata is not recorded: that would be a copy of every write.
 
 **Tests.** `tests/backup/test_revived_items.py`. The expected failure is `test_delete_after_the_backup_survives_the_loss_of_the_gateways_too` in `tests/backup/test_restore_limits.py`.

@@ -146,7 +146,6 @@ def test_import_gives_each_record_consecutive_rows(cluster, tmp_path):
         assert [revisions[each] - revisions[record_id] for each in ids] == list(range(300))
 
 
-@pytest.mark.xfail(reason="a restored key has no effects", strict=True, raises=AssertionError)
 def test_retry_under_a_restored_key_deletes_the_legacy_chunks(cluster, tmp_path):
     (admin, loader), path = create_clients(cluster), tmp_path / "backup"
     loader.put_documents(create_legacy_lines("row", "text", 2))

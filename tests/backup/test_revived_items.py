@@ -101,6 +101,38 @@ def test_site_reopens_only_after_the_lost_removals_are_repeated(cluster, tmp_pat
     assert read_state(loader, ids) == expected_state
 
 
+def test_discard_reports_the_removals_of_documents_that_the_shard_had_lost(cluster, tmp_path):
+    admin, loader = create_clients(cluster)
+    put_all(loader, ["hidden", "kept"], "old")
+    put_all(loader, ["member", "excepted"], "old", metadata={"case_id": 7})
+    admin.create_backup(tmp_path / "backup")
+    empty_nodes(cluster, NODE)
+    admin.accept_data_loss()
+
+    def remove_documents():
+        loader.put_document("hidden", "old", private=True)
+        loader.delete_cases(["7"], ["excepted"])
+
+    remove_documents()
+    admin.restore_backup(tmp_path / "backup", discard_shards=[0, 1])
+    assert list_revived_items(admin) == {"hidden": "private", "member": "deleted"}
+    remove_documents()
+    admin.change_policy(reopen=True)
+
+
+def test_backup_of_younger_hosts_holds_no_removal_of_the_rebuilt_site(cluster, start_cluster, tmp_path):
+    former_admin, former_loader = create_clients(start_cluster(settings=SETTINGS, shards=2, **SINGLE_NODE))
+    former_loader.put_document("deleted", "text")
+    former_admin.create_backup(tmp_path / "backup")
+    admin, loader = create_clients(cluster)
+    admin.restore_backup(tmp_path / "backup")
+    admin.change_policy(reopen=True)
+    loader.delete_document("deleted")
+    empty_nodes(cluster, NODE)
+    admin.restore_backup(tmp_path / "backup")
+    assert list_revived_items(admin) == {"deleted": "deleted"}
+
+
 def test_accepted_items_are_served_and_not_reported_again(cluster, tmp_path):
     admin, loader = create_clients(cluster)
     loader.put_document("mistake", "text")
@@ -135,6 +167,23 @@ def test_gateway_replaces_a_damaged_copy_and_learns_the_removals_of_another(star
     cluster.kill(GATEWAY)
     restore_from_nothing(cluster, tmp_path / "backup")
     assert list_revived_items(admin) == {"deleted": "deleted"}
+
+
+def test_emptied_gateway_does_not_reopen_against_the_copy_of_another(start_cluster, tmp_path):
+    cluster = start_cluster(settings=SETTINGS, shards=1, gateways_per_site=2, **SINGLE_NODE)
+    (admin, loader), other_gateway = create_clients(cluster), "site-00-gateway-1"
+    loader.put_document("deleted", "text")
+    admin.create_backup(tmp_path / "backup")
+    loader.delete_document("deleted")
+    wait_until(lambda: count_saved_removals(cluster))
+    cluster.wipe(other_gateway)
+    restore_from_nothing(cluster, tmp_path / "backup")
+    cluster.restart(other_gateway)
+    access = cluster.state.get_site("site-00")
+    with Client(access.gateway_urls[1], access.tokens["admin"], cluster.state.ca_file) as other_admin:
+        assert list_revived_items(other_admin) == {"deleted": "deleted"}
+        other_admin.change_policy(reopen=True, accept_revived=True)
+    assert count_saved_removals(cluster) == 0
 
 
 def test_restore_keeps_later_withdrawals_revocations_and_restrictions(start_cluster, tmp_path):

@@ -126,7 +126,7 @@ NODE_METHODS = {
         review_access_request decide_access_request list_access_requests ping_node forward_call
         open_export read_export close_export import_entries erase_dead_rows find_padded_ids
         await_positions update_policy_copy read_erasure_scope
-        read_removals find_retained_indexes find_revived_items
+        read_removals find_retained_indexes find_revived_items run_revival_check exchange_revival_checks
         update_recovery restore_policy read_placement resize_site exchange_site_software raise_shard_level
     """,
     "foreign_node": "read_member_model read_placement",

@@ -37,7 +37,6 @@ from tenbridge.operations.reloading import Reloader
 from tenbridge.placement.following import PlacementFollower
 from tenbridge.protocol.admin_api import AuditQuery
 from tenbridge.protocol.audit import AuditChunk
-from tenbridge.protocol.removals import RevivalReport
 from tenbridge.protocol.status import ProcessFigures
 from tenbridge.rollout.signing import Verifier
 from tenbridge.service import TaskSet
@@ -90,7 +89,6 @@ class GatewayProcess(ABC):
             self.named_tokens,
             self.expire_tokens,
             self.save_policy_copy,
-            self.find_revived_items,
             audit,
         )
         routes = [
@@ -142,10 +140,6 @@ class GatewayProcess(ABC):
     @abstractmethod
     async def copy_removals(self, shard: int) -> None:
         """See `RemovalWitness.copy_removals`."""
-
-    @abstractmethod
-    async def find_revived_items(self, accepts_items: bool) -> RevivalReport:
-        """See `RemovalWitness.find_revived_items`."""
 
     @abstractmethod
     async def query_audit(self, query: AuditQuery) -> AuditChunk:

@@ -29,6 +29,7 @@ PRAGMA journal_mode = WAL;
 PRAGMA synchronous = NORMAL;
 CREATE TABLE IF NOT EXISTS removals (
     shard INTEGER, term INTEGER, log_index INTEGER, leader_id INTEGER, kind TEXT, digests BLOB,
+    foreign_generation INTEGER,
     PRIMARY KEY (shard, term, log_index, kind)
 ) WITHOUT ROWID;
 """
@@ -66,10 +67,15 @@ class RemovalFile:
                 self._last_positions[shard] = removals[-1].term, removals[-1].log_index
             self._save_event.set()
 
-    async def read_first_entries(self, shard: int) -> list[EntryId]:
+    async def read_first_entries(self, shard: int) -> dict[EntryId, bool]:
+        """Return each term's first entry, and whether a removal of the term has a `foreign_generation`."""
         await self._save_rows()
-        statement = "SELECT term, min(log_index), leader_id FROM removals WHERE shard = ? GROUP BY 1"
-        return [EntryId(*row) for row in await self._query(statement, shard)]
+        rows = await self._query(
+            "SELECT term, min(log_index), leader_id, total(foreign_generation) FROM removals "
+            "WHERE shard = ? GROUP BY 1",
+            shard,
+        )
+        return {EntryId(*row[:3]): row[3] > 0 for row in rows}
 
     async def read_pages(self, shard: int, last_indexes: Mapping[int, int]) -> AsyncIterator[list[Removal]]:
         """Yield the removals that follow the given index in each term."""
@@ -79,16 +85,17 @@ class RemovalFile:
             page: list[Removal] = []
             byte_count = 0
             for term, last_index in list(pending_indexes.items()):
-                for log_index, leader_id, kind, digests in connection.execute(
-                    "SELECT log_index, leader_id, kind, digests FROM removals "
+                for row in connection.execute(
+                    "SELECT log_index, leader_id, kind, digests, foreign_generation FROM removals "
                     "WHERE shard = ? AND term = ? AND log_index > ? ORDER BY 1",
                     (shard, term, last_index),
                 ):
-                    if byte_count >= PAGE_BYTES and log_index != pending_indexes[term]:
+                    removal = Removal(term, *row)
+                    if byte_count >= PAGE_BYTES and removal.log_index != pending_indexes[term]:
                         return page
-                    page.append(Removal(term, log_index, leader_id, kind, digests))
-                    byte_count += len(digests) + _REMOVAL_OVERHEAD_BYTES
-                    pending_indexes[term] = log_index
+                    page.append(removal)
+                    byte_count += len(removal.digests) + _REMOVAL_OVERHEAD_BYTES
+                    pending_indexes[term] = removal.log_index
                 del pending_indexes[term]
             return page
 
@@ -106,7 +113,7 @@ class RemovalFile:
     async def _save_rows(self) -> None:
         async with self._save_lock:
             if rows := self._unsaved_rows[:]:
-                statement = "INSERT OR IGNORE INTO removals VALUES (?, ?, ?, ?, ?, ?)"
+                statement = "INSERT OR IGNORE INTO removals VALUES (?, ?, ?, ?, ?, ?, ?)"
                 await self._run(lambda connection: connection.executemany(statement, rows).close())
                 del self._unsaved_rows[: len(rows)]
 

@@ -5,9 +5,11 @@ never changes a document (journal/bugs/restore-revives-deletes.md).
 """
 
 import asyncio
+import secrets
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Mapping
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 from tenbridge.clock import read_clock
@@ -15,14 +17,19 @@ from tenbridge.errors import TenbridgeError, UnavailableError, UnsupportedMethod
 from tenbridge.gateway.removal_file import RemovalFile
 from tenbridge.protocol.data_loss import EntryId
 from tenbridge.protocol.removals import (
+    CHECK_TIMEOUT_S,
+    EXCHANGE_REVIVAL_CHECKS,
     FIND_RETAINED_INDEXES,
     FIND_REVIVED_ITEMS,
-    MAX_REVIVED_ITEMS,
     READ_REMOVALS,
+    RUN_REVIVAL_CHECK,
+    CheckResult,
     RemovalsRequest,
     RetentionRequest,
+    RevivalCheck,
     RevivalReport,
     RevivalRequest,
+    merge_reports,
 )
 from tenbridge.service import TaskSet, call_for_each
 from tenbridge.transport.network import SiteClient
@@ -30,9 +37,17 @@ from tenbridge.transport.network import SiteClient
 POLL_INTERVAL_S = 1.0
 # A write waits this long for the copy of its removal. The next poll copies it otherwise.
 REMOVAL_TIMEOUT_S = 1.0
-CHECK_TIMEOUT_S = 30.0
+CHECK_INTERVAL_S = 0.25
 
 RemovalCopier = Callable[[int], Awaitable[None]]
+
+
+async def find_revived_items(site: SiteClient, accepts_items: bool) -> RevivalReport:
+    """Return the merged reports of the site's running gateways."""
+    check = RevivalCheck(secrets.token_hex(8), accepts_items)
+    with suppress(UnsupportedMethodError):
+        return await site.call_leader(0, RUN_REVIVAL_CHECK, check, CHECK_TIMEOUT_S + POLL_INTERVAL_S)
+    return RevivalReport()
 
 
 class RemovalWitness:
@@ -43,16 +58,23 @@ class RemovalWitness:
         directory: Path,
         site: SiteClient,
         read_positions: Callable[[], Mapping[int, EntryId]],
+        is_site_closed: Callable[[], bool],
         tasks: TaskSet,
     ) -> None:
         self._site = site
         self._read_positions = read_positions
+        self._is_site_closed = is_site_closed
         self._file = RemovalFile(directory / f"removals-{site.entry.shard_count}.sqlite", tasks)
         self._locks: defaultdict[int, asyncio.Lock] = defaultdict(asyncio.Lock)
         # By shard: when the last complete copy began, and the position that the last poll has covered.
         self._copy_times: dict[int, float] = {}
         self._polled_entries: dict[int, EntryId] = {}
         tasks.run_periodically(self._poll_shards, POLL_INTERVAL_S, "copy the removals")
+        tasks.run_periodically(
+            self._answer_checks,
+            lambda: CHECK_INTERVAL_S if is_site_closed() else POLL_INTERVAL_S,
+            "check for revived documents",
+        )
 
     async def copy_removals(self, shard: int) -> None:
         """Call it before acknowledging a removal. The removal is committed, so no failure is raised."""
@@ -60,21 +82,29 @@ class RemovalWitness:
             async with asyncio.timeout(REMOVAL_TIMEOUT_S):
                 await self._copy_shard(shard)
 
-    async def find_revived_items(self, accepts_items: bool) -> RevivalReport:
+    async def _answer_checks(self) -> None:
+        if not self._is_site_closed():
+            return
+        exchange = partial(self._site.call_leader, 0, EXCHANGE_REVIVAL_CHECKS, timeout_s=REMOVAL_TIMEOUT_S)
+        with suppress(UnsupportedMethodError):
+            for check in await exchange(CheckResult()):
+                await exchange(CheckResult(check.check_id, await self._create_report(check.accepts_items)))
+
+    async def _create_report(self, accepts_items: bool) -> RevivalReport:
         """With `accepts_items`, forget the undone removals, so that no later closure reports them again."""
         shards = range(self._site.entry.shard_count)
         reports = await asyncio.gather(*(self._check_shard(shard, accepts_items) for shard in shards))
         parts = [part for each in reports for part in each]
-        items = [item for part in parts for item in part.items]
-        return RevivalReport(sum(part.item_count for part in parts), items[:MAX_REVIVED_ITEMS])
+        return merge_reports(parts, sum(part.item_count for part in parts))
 
     async def _check_shard(self, shard: int, accepts_items: bool) -> list[RevivalReport]:
         await self._copy_shard(shard)
         if not (first_entries := await self._file.read_first_entries(shard)):
             return []
         retained_indexes = await self._site.call_leader(
-            shard, FIND_RETAINED_INDEXES, RetentionRequest(shard, first_entries), CHECK_TIMEOUT_S
+            shard, FIND_RETAINED_INDEXES, RetentionRequest(shard, list(first_entries)), CHECK_TIMEOUT_S
         )
+        retained_indexes |= {entry.term: 0 for entry, is_foreign in first_entries.items() if is_foreign}
         reports = []
         async for removals in self._file.read_pages(shard, retained_indexes):
             request = RevivalRequest(shard, removals)

@@ -124,6 +124,9 @@ class PolicyWitness:
             self._update_copy, POLICY_INTERVAL_S, "copy the policy", retry_s=RETRY_INTERVAL_S
         )
 
+    def is_site_closed(self) -> bool:
+        return any(copy.policy.closed_reason for copy in self._copies)
+
     def get_private_revision(self) -> int:
         return next((copy.policy.revision for copy in self._copies if copy.policy.default_private), 0)
 

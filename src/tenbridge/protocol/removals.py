@@ -3,6 +3,7 @@
 A *removal* is a log entry that deletes documents, makes them private or withdraws an approval.
 """
 
+from collections.abc import Iterable
 from typing import Literal
 
 from msgspec import Struct
@@ -14,14 +15,19 @@ REMOVALS_LEVEL = 2
 # The size of a `hash_document_id` value.
 DIGEST_BYTES = 20
 MAX_REVIVED_ITEMS = 1_000
+CHECK_TIMEOUT_S = 30.0
 
-RemovalKind = Literal["deleted", "private", "withdrawn"]
+RemovalKind = Literal["deleted", "private", "withdrawn", "case"]
 # The term and index of a log entry. A loss of data starts a higher term, so later entries compare higher.
 RemovalPosition = tuple[int, int]
 
 
 class Removal(Struct, frozen=True, array_like=True, gc=False):
-    """`digests` has the concatenated `hash_document_id` values of documents, or of an access request."""
+    """`digests` has the concatenated `hash_document_id` values of documents, or of an access request.
+
+    For the `kind` case, it is an encoded `DeletedCases`. `foreign_generation` is that of a backup which the
+    shard had imported before, if that is higher than its own, as for a backup of other hosts.
+    """
 
     since_level = REMOVALS_LEVEL
 
@@ -30,6 +36,17 @@ class Removal(Struct, frozen=True, array_like=True, gc=False):
     leader_id: int
     kind: RemovalKind
     digests: bytes
+    foreign_generation: int = 0
+
+
+class DeletedCases(Struct, frozen=True, array_like=True):
+    """A case deletion in a shard that may lack documents of the cases. `ranges` are for the term index."""
+
+    since_level = REMOVALS_LEVEL
+
+    ranges: bytes
+    case_digests: frozenset[bytes]
+    except_digests: frozenset[bytes]
 
 
 class RemovalsRequest(Struct, frozen=True):
@@ -81,7 +98,38 @@ class RevivalReport(Struct, frozen=True):
     positions: list[RemovalPosition] = []
 
 
-# All are served by the shard's leader.
+class RevivalCheck(Struct, frozen=True):
+    """Asks every running gateway for its report. With `accepts_items`, each forgets the undone removals."""
+
+    since_level = REMOVALS_LEVEL
+
+    check_id: str
+    accepts_items: bool
+
+
+class CheckResult(Struct, frozen=True):
+    since_level = REMOVALS_LEVEL
+
+    check_id: str = ""
+    report: RevivalReport | None = None
+
+
+def merge_reports(reports: Iterable[RevivalReport], item_count: int) -> RevivalReport:
+    """`item_count` is a lower bound, because the reports may overlap beyond their listed items."""
+    items = {item.id: item for report in reports for item in report.items}
+    return RevivalReport(max(item_count, len(items)), list(items.values())[:MAX_REVIVED_ITEMS])
+
+
+# Served by the leader of shard 0, because gateways cannot call each other.
+RUN_REVIVAL_CHECK = Method(
+    "run_revival_check", RevivalCheck, RevivalReport, Caller.OWN_GATEWAY, since_level=REMOVALS_LEVEL
+)
+# Takes the caller's result of a check, if any, and returns the checks that still await one.
+EXCHANGE_REVIVAL_CHECKS = Method(
+    "exchange_revival_checks", CheckResult, list[RevivalCheck], Caller.OWN_GATEWAY, since_level=REMOVALS_LEVEL
+)
+
+# The others are served by the shard's leader.
 READ_REMOVALS = Method(
     "read_removals", RemovalsRequest, RemovalsPage, Caller.OWN_GATEWAY, since_level=REMOVALS_LEVEL
 )

@@ -121,6 +121,14 @@ class FinishCleanupsCommand(BaseCommand, tag=68):
     log_index: int
 
 
+class RecordCasesCommand(BaseCommand, tag=69):
+    """Adds an encoded `DeletedCases` to the shard's removals."""
+
+    since_level = 2
+
+    content: bytes
+
+
 class AddPairsCommand(BaseCommand, tag=3):
     key: bytes
     pairs: list[TrainingPair]
@@ -429,6 +437,7 @@ Command = (
     | RelinkChunksCommand
     | CompleteLinksCommand
     | FinishCleanupsCommand
+    | RecordCasesCommand
     | StoreFeaturesCommand
     | RestoreDocumentsCommand
     | RestoreOriginsCommand

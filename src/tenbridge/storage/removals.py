@@ -5,8 +5,10 @@ import sys
 from collections.abc import Iterable
 from functools import cache
 
+from tenbridge.protocol.chunk_ids import is_chunk_id
 from tenbridge.protocol.data_loss import EntryId
 from tenbridge.protocol.documents import hash_document_id
+from tenbridge.protocol.generations import get_generation
 from tenbridge.protocol.removals import REMOVALS_LEVEL, Removal, RemovalKind, RemovalPosition, RemovalsPage
 from tenbridge.storage.document_store import DocumentStore
 from tenbridge.storage.term_history import TermHistory
@@ -16,24 +18,25 @@ MAX_PAGE_BYTES = 256 * 1024
 
 _REMOVAL = b"G"  # term, log index, number of the kind -> digests
 _KEY = struct.Struct(">QQB")
-_KINDS: tuple[RemovalKind, ...] = ("deleted", "private", "withdrawn")
+_KINDS: tuple[RemovalKind, ...] = ("deleted", "private", "withdrawn", "case")
 _BACKUP_ENTRY_VALUE = "backup_entry"
 
 
 def record_removal(store: DocumentStore, kind: RemovalKind, ids: Iterable[bytes]) -> None:
     """Call it at most once for each `kind` in a log entry."""
     if store.feature_level >= REMOVALS_LEVEL and (digests := b"".join(map(hash_document_id, ids))):
-        key = _KEY.pack(store.applied_term, store.applied_index + 1, _KINDS.index(kind))
-        store.write_entry(_REMOVAL + key, digests)
+        write_removal(store, kind, digests)
+
+
+def write_removal(store: DocumentStore, kind: RemovalKind, content: bytes) -> None:
+    key = _KEY.pack(store.applied_term, store.applied_index + 1, _KINDS.index(kind))
+    store.write_entry(_REMOVAL + key, content)
 
 
 def record_private_puts(store: DocumentStore, ids: list[bytes]) -> None:
-    """Call it before saving `ids` as private. Only those that replace a shared document remove anything."""
-    if not ids:
-        return
-    rows = zip(ids, store.find_live_rows(ids), strict=True)
-    is_shared = store.shared_rows.is_live
-    record_removal(store, "private", (each for each, row in rows if row is not None and is_shared(row)))
+    """A new record counts too, because a backup may hold a shared version that the shard lacks."""
+    if ids:
+        record_removal(store, "private", (each for each in ids if not is_chunk_id(each.decode())))
 
 
 def record_backup_entry(store: DocumentStore, entry: EntryId | None) -> None:
@@ -42,17 +45,22 @@ def record_backup_entry(store: DocumentStore, entry: EntryId | None) -> None:
         store.write_value(_BACKUP_ENTRY_VALUE, (entry.term, entry.log_index) if entry else (0, 0))
 
 
-def read_removals(store: DocumentStore, history: TermHistory, last_position: RemovalPosition) -> RemovalsPage:
+def read_removals(
+    store: DocumentStore, history: TermHistory, import_index: int, last_position: RemovalPosition
+) -> RemovalsPage:
     """A page ends between two log entries."""
     removals: list[Removal] = []
     byte_count, find_last_entry = 0, cache(history.find_last_entry)
+    backup_generation = read_backup_generation(store)
     for key, digests in store.scan_items(_REMOVAL, _KEY.pack(*last_position, len(_KINDS))):
         term, log_index, kind_number = _KEY.unpack(key)
         is_full = len(removals) >= MAX_PAGE_REMOVALS or byte_count >= MAX_PAGE_BYTES
         if is_full and (term, log_index) != (removals[-1].term, removals[-1].log_index):
             return RemovalsPage(removals, is_last=False)
         leader_id = entry.leader_id if (entry := find_last_entry(term)) else 0
-        removals.append(Removal(term, log_index, leader_id, _KINDS[kind_number], digests))
+        is_foreign = log_index > import_index and backup_generation > get_generation(term)
+        generation = backup_generation if is_foreign else 0
+        removals.append(Removal(term, log_index, leader_id, _KINDS[kind_number], digests, generation))
         byte_count += len(digests)
     return RemovalsPage(removals, is_last=True)
 
@@ -69,3 +77,7 @@ def find_imported_index(store: DocumentStore, term: int) -> int:
     if term == backup_term:
         return backup_index
     return sys.maxsize if term < backup_term else 0
+
+
+def read_backup_generation(store: DocumentStore) -> int:
+    return get_generation(store.read_value(_BACKUP_ENTRY_VALUE, tuple[int, int], (0, 0))[0])

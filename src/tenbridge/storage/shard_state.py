@@ -60,6 +60,7 @@ from tenbridge.storage.commands import (
     PutKeepingFlagsCommand,
     PutRecordsCommand,
     RaiseFeatureLevelCommand,
+    RecordCasesCommand,
     RecordLossCommand,
     ReinstatePolicyCommand,
     ReserveCommand,
@@ -89,7 +90,7 @@ from tenbridge.storage.records import (
     prepare_deletion,
     prepare_put,
 )
-from tenbridge.storage.removals import record_private_puts, record_removal
+from tenbridge.storage.removals import record_private_puts, record_removal, write_removal
 from tenbridge.storage.row_table import RowTable
 from tenbridge.storage.shard_recovery import ShardRecovery
 from tenbridge.storage.term_history import TermHistory
@@ -260,6 +261,8 @@ class ShardState:
                 self.store.record_loss(term)
             elif isinstance(command, LinkCommand):
                 apply_link_command(self.store, command)
+            elif isinstance(command, RecordCasesCommand):
+                write_removal(self.store, "case", command.content)
             elif isinstance(command, StoreFeaturesCommand):
                 self.store.write_features(command.rows, {command.backbone_id: command.features})
             elif command is not None:

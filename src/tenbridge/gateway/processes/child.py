@@ -27,7 +27,6 @@ from tenbridge.logs import configure_logging
 from tenbridge.protocol.admin_api import AuditQuery
 from tenbridge.protocol.audit import AuditChunk
 from tenbridge.protocol.method import Empty
-from tenbridge.protocol.removals import RevivalReport
 from tenbridge.protocol.status import ProcessFigures
 from tenbridge.service import TaskSet, run_service
 
@@ -151,9 +150,6 @@ class ChildGateway(GatewayProcess):
         with contextlib.suppress(TimeoutError, UnavailableError):
             async with asyncio.timeout(REMOVAL_TIMEOUT_S):
                 await self._channel.call(messages.COPY_REMOVALS, shard)
-
-    async def find_revived_items(self, accepts_items: bool) -> RevivalReport:
-        return await self._channel.call(messages.CHECK_REMOVALS, accepts_items)
 
     async def query_audit(self, query: AuditQuery) -> AuditChunk:
         return await self._channel.call(messages.QUERY_AUDIT, query)

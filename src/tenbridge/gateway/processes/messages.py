@@ -6,7 +6,6 @@ from tenbridge.config import Consortium
 from tenbridge.protocol.admin_api import AuditQuery
 from tenbridge.protocol.audit import AuditChunk
 from tenbridge.protocol.method import Caller, Empty, Method
-from tenbridge.protocol.removals import RevivalReport
 from tenbridge.protocol.status import ProcessFigures
 from tenbridge.protocol.versions import Signed
 
@@ -71,7 +70,6 @@ READ_FIGURES = Method("read_figures", Empty, ProcessFigures, _CALLER)
 RENDER_METRICS = Method("render_metrics", Empty, bytes, _CALLER)
 SAVE_POLICY_COPY = Method("save_policy_copy", Empty, Empty, _CALLER)
 COPY_REMOVALS = Method("copy_removals", int, Empty, _CALLER)
-CHECK_REMOVALS = Method("check_removals", bool, RevivalReport, _CALLER)
 # Served by a child.
 EXCHANGE_STATE = Method("exchange_state", ParentState, ChildState, _CALLER)
 RELEASE_CONNECTIONS = Method("release_connections", Empty, Empty, _CALLER)

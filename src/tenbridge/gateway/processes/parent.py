@@ -37,7 +37,6 @@ from tenbridge.operations.metrics import ProcessMonitor
 from tenbridge.protocol.admin_api import AuditQuery
 from tenbridge.protocol.audit import AuditChunk
 from tenbridge.protocol.method import Empty
-from tenbridge.protocol.removals import RevivalReport
 from tenbridge.protocol.status import ProcessFigures
 from tenbridge.service import TaskSet
 from tenbridge.storage.feature_level import FeatureLevelFile
@@ -81,7 +80,11 @@ class ParentGateway(GatewayProcess):
         self._policy_witness = PolicyWitness(config.data_directory, self.site, self.tasks)
         positions = PositionWitness(config.data_directory, self.site, self._policy_witness, self.tasks)
         self._removal_witness = RemovalWitness(
-            config.data_directory, self.site, positions.get_positions, self.tasks
+            config.data_directory,
+            self.site,
+            positions.get_positions,
+            self._policy_witness.is_site_closed,
+            self.tasks,
         )
         webhook = WebhookSender(config.webhook, self.site, self.registry, self.tasks)
         WatchPoller(self.network, self.versions, webhook, self.tasks)
@@ -91,9 +94,6 @@ class ParentGateway(GatewayProcess):
 
     async def copy_removals(self, shard: int) -> None:
         await self._removal_witness.copy_removals(shard)
-
-    async def find_revived_items(self, accepts_items: bool) -> RevivalReport:
-        return await self._removal_witness.find_revived_items(accepts_items)
 
     async def expire_tokens(self) -> None:
         self.named_tokens.expire_copy()
@@ -156,7 +156,6 @@ class ParentGateway(GatewayProcess):
         channel.register(messages.RENDER_METRICS, lambda _: self.render_metrics())
         channel.register(messages.SAVE_POLICY_COPY, lambda _: self.save_policy_copy())
         channel.register(messages.COPY_REMOVALS, self.copy_removals)
-        channel.register(messages.CHECK_REMOVALS, self.find_revived_items)
         channel.register(messages.EXPIRE_TOKENS, lambda _: self.expire_tokens())
         tasks.run_periodically(
             partial(self._exchange_state, child), SAMPLE_INTERVAL_S, "exchange state with a child"

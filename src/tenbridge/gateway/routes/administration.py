@@ -13,6 +13,7 @@ from tenbridge.audit.log import AuditRecorder
 from tenbridge.config import GatewayConfig
 from tenbridge.errors import ConflictError, UnavailableError, UnsupportedMethodError, restore_error
 from tenbridge.gateway.authentication import READ_TIMEOUT_S, NamedTokens
+from tenbridge.gateway.removal_witness import find_revived_items
 from tenbridge.gateway.search.term_policy import PROPAGATION_DELAY_S
 from tenbridge.gateway.writes.bodies import WriteAdmission, WriteRequest
 from tenbridge.gateway.writes.calls import commit_request
@@ -44,7 +45,6 @@ from tenbridge.protocol.placement import (
     SitePlacement,
 )
 from tenbridge.protocol.policy import ADOPT_SHARING_RULES, READ_POLICY, ShardPolicy, SitePolicy, StoredToken
-from tenbridge.protocol.removals import RevivalReport
 from tenbridge.security.tokens import NAMED_PREFIX, create_secret, hash_token
 from tenbridge.terms.sharing import check_share_filters
 from tenbridge.transport.network import Network, SiteClient
@@ -83,10 +83,8 @@ class AdminRoutes:
         tokens: NamedTokens,
         expire_tokens: Callable[[], Awaitable[None]],
         save_policy_copy: Callable[[], Awaitable[None]],
-        find_revived_items: Callable[[bool], Awaitable[RevivalReport]],
         audit: AuditRecorder,
     ) -> None:
-        self._find_revived_items = find_revived_items
         self._site = site
         self._tokens = tokens
         self._expire_tokens = expire_tokens
@@ -174,8 +172,8 @@ class AdminRoutes:
         if accept_revived:
             # A gateway whose disk has failed can still reopen the site.
             with suppress(UnavailableError):
-                await self._find_revived_items(True)
-        elif (report := await self._find_revived_items(False)).item_count:
+                await find_revived_items(self._site, True)
+        elif (report := await find_revived_items(self._site, False)).item_count:
             first_item = report.items[0]
             raise ConflictError(
                 f"the loss of data has undone {report.item_count} deletes, private flags or withdrawals, "

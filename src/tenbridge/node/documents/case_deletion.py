@@ -3,6 +3,7 @@
 import asyncio
 import secrets
 from collections.abc import Iterator
+from itertools import chain, islice
 
 import msgspec
 import numpy as np
@@ -29,11 +30,13 @@ from tenbridge.protocol.documents import (
     CaseListReply,
     CaseListRequest,
     DeleteCasesRequest,
+    hash_document_id,
 )
 from tenbridge.protocol.method import Identity
+from tenbridge.protocol.removals import REMOVALS_LEVEL, DeletedCases
 from tenbridge.protocol.write_keys import CASE_CHUNK_NUMBER
 from tenbridge.storage.cases import get_written_case_id
-from tenbridge.storage.commands import DeleteRecordRowsCommand
+from tenbridge.storage.commands import DeleteRecordRowsCommand, RecordCasesCommand
 from tenbridge.storage.document_store import DocumentReader
 from tenbridge.storage.rows import RowSnapshot
 from tenbridge.storage.shard_state import create_expired_key_error, create_restored_key_error
@@ -43,6 +46,7 @@ from tenbridge.transport.network import Network
 
 # These entries share one fsync.
 MAX_ENTRIES_IN_FLIGHT = 8
+MAX_RECORDED_EXCEPTIONS = 2_048
 MAX_PAGE_ROWS = 1_024
 
 _decode_ids = msgspec.msgpack.Decoder(list[str]).decode
@@ -92,6 +96,7 @@ class CaseDeletionService:
             # An unfinished import would add documents of these cases after their selection.
             replica.require_writable()
             document_count = await _delete_candidates(replica, request)
+            await _record_cases(replica, request)
         elif replica.state.is_key_restored(request.key):
             if await _delete_candidates(replica, replace(request, dry_run=True)):
                 raise create_restored_key_error()
@@ -123,6 +128,23 @@ async def _delete_candidates(replica: ShardReplica, request: DeleteCasesRequest)
             document_count += sum(await asyncio.gather(*deletions))
             slices = []
     return document_count
+
+
+async def _record_cases(replica: ShardReplica, request: DeleteCasesRequest) -> None:
+    """A shard that has lost data may later import documents of these cases, which no removal would name."""
+    store = replica.state.store
+    if request.dry_run or not store.loss_generation or store.feature_level < REMOVALS_LEVEL:
+        return
+    # A reopening reports the further excepted records, which is the safe error.
+    except_ids = islice(
+        chain.from_iterable(map(_decode_ids, request.except_id_slices)), MAX_RECORDED_EXCEPTIONS
+    )
+    except_digests = frozenset(hash_document_id(get_record_id(each).encode()) for each in except_ids)
+    for start in range(0, len(request.case_ids), MAX_PAGE_ROWS):
+        case_ids = request.case_ids[start : start + MAX_PAGE_ROWS]
+        case_digests = frozenset(hash_document_id(each.encode()) for each in case_ids)
+        cases = DeletedCases(encode_case_ranges(case_ids), case_digests, except_digests)
+        await replica.commit_command(RecordCasesCommand(msgspec.msgpack.encode(cases)))
 
 
 def _split_between_records(snapshot: RowSnapshot, rows: NDArray[np.int64]) -> Iterator[list[int]]:

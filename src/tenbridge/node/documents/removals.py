@@ -4,6 +4,10 @@ import asyncio
 from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
+import msgspec
+
+from tenbridge.errors import UnavailableError
+from tenbridge.node.documents.revival_checks import RevivalCheckService
 from tenbridge.node.state.shards import LocalShards, ShardReplica
 from tenbridge.protocol.chunk_ids import get_record_id
 from tenbridge.protocol.documents import hash_document_id
@@ -14,6 +18,7 @@ from tenbridge.protocol.removals import (
     FIND_REVIVED_ITEMS,
     MAX_REVIVED_ITEMS,
     READ_REMOVALS,
+    DeletedCases,
     Removal,
     RemovalPosition,
     RemovalsPage,
@@ -23,9 +28,18 @@ from tenbridge.protocol.removals import (
     RevivalRequest,
     RevivedItem,
 )
+from tenbridge.storage.cases import get_written_case_id
 from tenbridge.storage.chunk_links import count_legacy_rows
-from tenbridge.storage.removals import find_imported_index, find_logged_index, read_removals
+from tenbridge.storage.document_store import DocumentReader
+from tenbridge.storage.removals import (
+    find_imported_index,
+    find_logged_index,
+    read_backup_generation,
+    read_removals,
+)
 from tenbridge.storage.rows import RowSnapshot
+from tenbridge.terms.conditions import select_rows
+from tenbridge.terms.shard_terms import TermView
 from tenbridge.transport.network import Network
 
 ROWS_PER_SCAN = 65_536
@@ -42,11 +56,15 @@ class _ShardView(NamedTuple):
     import_index: int
     logged_indexes: dict[tuple[int, int], int]
     imported_indexes: dict[int, int]
+    backup_generation: int
+    terms: TermView
+    reader: DocumentReader
 
 
 class RemovalService:
     def __init__(self, network: Network, shards: LocalShards) -> None:
         self._shards = shards
+        RevivalCheckService(network, shards)
         network.register(READ_REMOVALS, self._read_removals)
         network.register(FIND_RETAINED_INDEXES, self._find_retained_indexes)
         network.register(FIND_REVIVED_ITEMS, self._find_revived_items)
@@ -54,7 +72,9 @@ class RemovalService:
     async def _read_removals(self, caller: Identity, request: RemovalsRequest) -> RemovalsPage:
         replica = self._shards.get_replica(request.shard)
         replica.require_leadership()
-        return read_removals(replica.state.store, replica.state.term_history, request.last_position)
+        state = replica.state
+        import_index = state.recovery.state.import_index
+        return read_removals(state.store, state.term_history, import_index, request.last_position)
 
     async def _find_retained_indexes(self, caller: Identity, request: RetentionRequest) -> dict[int, int]:
         state = (await self._confirm_leader(caller, request.shard)).state
@@ -66,7 +86,8 @@ class RemovalService:
         return retained_indexes
 
     async def _find_revived_items(self, caller: Identity, request: RevivalRequest) -> RevivalReport:
-        state = (await self._confirm_leader(caller, request.shard)).state
+        replica = await self._confirm_leader(caller, request.shard)
+        state = replica.state
         store, terms = state.store, {(each.term, each.leader_id) for each in request.removals}
         view = _ShardView(
             store.rows,
@@ -77,6 +98,9 @@ class RemovalService:
             state.recovery.state.import_index,
             {each: find_logged_index(state.term_history, *each) for each in terms},
             {term: find_imported_index(store, term) for term, _ in terms},
+            read_backup_generation(store),
+            replica.terms.get_view(),
+            replica.open_reader(),
         )
         return await asyncio.to_thread(_create_report, view, request.removals)
 
@@ -99,6 +123,9 @@ def _create_report(view: _ShardView, removals: list[Removal]) -> RevivalReport:
     items: dict[str, RevivedItem] = {}
     positions: dict[RemovalPosition, None] = {}
     for removal in lost_removals:
+        for record_id in _find_case_records(view, removal) if removal.kind == "case" else ():
+            items[record_id] = RevivedItem("deleted", record_id)
+            positions[removal.term, removal.log_index] = None
         for digest in _split_digests(removal):
             if removal.kind == "withdrawn":
                 revived_id = None if _is_logged(view, removal) else approved_ids.get(digest)
@@ -112,8 +139,23 @@ def _create_report(view: _ShardView, removals: list[Removal]) -> RevivalReport:
     return RevivalReport(len(items), list(items.values())[:MAX_REVIVED_ITEMS], list(positions))
 
 
+def _find_case_records(view: _ShardView, removal: Removal) -> Iterator[str]:
+    """The term index also matches hash collisions, so each document's case is compared."""
+    if not view.terms.is_searchable:
+        raise UnavailableError(f"a shard is indexing {view.terms.pending_row_count} rows")
+    cases = msgspec.msgpack.decode(removal.digests, type=DeletedCases)
+    selection = select_rows(view.terms, view.rows, cases.ranges)
+    for row in () if selection is None else selection.find_live_rows().tolist():
+        if _lacks_removal(view, row, removal):
+            (document,) = view.reader.read_documents([row])
+            case_id, record_id = get_written_case_id(document) or "", get_record_id(document.id)
+            is_excepted = hash_document_id(record_id.encode()) in cases.except_digests
+            if hash_document_id(case_id.encode()) in cases.case_digests and not is_excepted:
+                yield record_id
+
+
 def _split_digests(removal: Removal) -> Iterator[bytes]:
-    digests = removal.digests
+    digests = b"" if removal.kind == "case" else removal.digests
     return (digests[start : start + DIGEST_BYTES] for start in range(0, len(digests), DIGEST_BYTES))
 
 
@@ -124,7 +166,8 @@ def _is_logged(view: _ShardView, removal: Removal) -> bool:
 def _is_retained(view: _ShardView, removal: Removal) -> bool:
     """An import replaces the effects of the entries before it by those of the backup."""
     is_applied = _is_logged(view, removal) and removal.log_index > view.import_index
-    return is_applied or removal.log_index <= view.imported_indexes[removal.term]
+    is_comparable = not 0 < removal.foreign_generation == view.backup_generation
+    return is_applied or (is_comparable and removal.log_index <= view.imported_indexes[removal.term])
 
 
 def _lacks_removal(view: _ShardView, row: int, removal: Removal) -> bool:

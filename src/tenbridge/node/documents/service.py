@@ -143,7 +143,7 @@ class DocumentService:
         commit_put = self._commit_bulk_put if len(request.documents) > 1 else self._commit_put
         command, first_row = await commit_put(replica, request)
         store = replica.state.store
-        effects = read_effects(store, replica.state.control.key_epoch, request.key)
+        effects = read_effects(store, replica.state.control.key_epoch, request.key, command.ids)
         if effects.needs_split:
             return PutReply(0, needs_split=True)
         first_revision = store.get_revision(_require_result(first_row))
@@ -243,7 +243,7 @@ class DocumentService:
         command = DeleteRecordsCommand(request.key, ids, request.cancellation_key, user_digest)
         await replica.commit_command(command, barrier=True)
         require_no_cancellation(replica, request.cancellation_key)
-        effects = read_effects(replica.state.store, replica.state.control.key_epoch, request.key)
+        effects = read_effects(replica.state.store, replica.state.control.key_epoch, request.key, ids)
         return DeleteReply(effects.linked_indexes, effects.needs_split)
 
     async def _add_pairs(self, caller: Identity, request: AddPairsRequest) -> AddPairsReply:

@@ -83,7 +83,7 @@ class PositionService:
             raise UnavailableError(
                 f"shard_count={report.shard_count} differs from {self._shards.shard_count}"
             )
-        self._shards.private_revisions[call.caller.name] = report.private_revision
+        self._shards.gateway_reports[call.caller.name] = read_clock(), report
         restore_time_ms = self._shards.generation.get_legacy_restore_time()
         if report.restore_time_ms < restore_time_ms:
             call.reply(PositionReport({}, restore_time_ms))

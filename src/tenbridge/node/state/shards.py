@@ -25,7 +25,7 @@ from tenbridge.node.state.log_tail import LogTail, summarize_log_tail
 from tenbridge.node.state.snapshot import NodeSnapshot, ReplicaSnapshot
 from tenbridge.node.state.steady_clock import SteadyClock
 from tenbridge.protocol.configuration import ReplicaState
-from tenbridge.protocol.data_loss import EntryId
+from tenbridge.protocol.data_loss import EntryId, PositionReport
 from tenbridge.protocol.feature_levels import require_finalised_level
 from tenbridge.protocol.generations import GENERATION_DURATION_MS, get_generation
 from tenbridge.protocol.policy import SitePolicy
@@ -244,8 +244,8 @@ class LocalShards:
         self.signed_record: Signed | None = None
         self.policy = SitePolicy()
         self.clock = SteadyClock()
-        # By gateway, the `private_revision` of its last position report.
-        self.private_revisions: dict[str, int] = {}
+        # Each gateway's last position report, with the time of its arrival.
+        self.gateway_reports: dict[str, tuple[float, PositionReport]] = {}
         self.is_restart_needed = False
         # Called with the shard whenever a replica has applied an entry.
         self.on_applied_entry: Callable[[int], None] = lambda shard: None

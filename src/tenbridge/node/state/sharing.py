@@ -67,8 +67,8 @@ def _lacks_private_default(shards: LocalShards) -> bool:
     policy = shards.policy
     closure_revision = policy.closure_revision if policy.closed_reason else 0
     return not policy.default_private and any(
-        revision > policy.revision or 0 < revision < closure_revision
-        for revision in shards.private_revisions.values()
+        report.private_revision > policy.revision or 0 < report.private_revision < closure_revision
+        for _, report in shards.gateway_reports.values()
     )
 
 
