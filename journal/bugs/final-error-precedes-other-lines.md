@@ -13,7 +13,8 @@ The same holds for deletions, and for the 400 after 100,000 line errors.
 **The same mistake elsewhere.** Feedback, watches, decisions and changes of the policy, tokens or nodes passed a node's 429 on, although another attempt of that call could have been applied.
 They now wait like document writes (`commit_request`).
 
-**Cost.** Such a 409 takes one more barrier, and needs every shard. A request of one entry, such as a single conditional line, is unchanged.
+**Cost.** Such a 409 takes one more barrier, and needs every shard. With 8 lines, 2 shards and 3 replicas on a very busy machine, its median rose from 6.8 to 7.8 ms in 0.2.0
+to 12.5 to 19.1 ms (three alternating runs). Single puts, at 7.0 to 7.2 against 8.6 to 10.3 ms, show the share of this release's other changes. A request of one entry, such as a single conditional line, is unchanged.
 
 **Tests.** `tests/gateway/test_final_errors.py`.
 
