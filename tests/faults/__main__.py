@@ -5,6 +5,7 @@ import asyncio
 import os
 import shutil
 import sys
+from contextlib import nullcontext
 from functools import partial
 from pathlib import Path
 
@@ -30,6 +31,7 @@ from tests.faults.sharing_races import SharingRaceInjector, SharingRaceWorkload
 from tests.faults.sharing_workload import record_sharing_run
 from tests.faults.upgrades import RandomUpgradeInjector, UpgradeInjector
 from tests.faults.watch_workload import record_watch_run
+from tests.process.support import apply_patches
 
 # Small weights, builds that last seconds, and activation without a late site after a few seconds.
 SETTINGS = {"encoder_buckets": 4096, "reembed_rate_limit": 2000, "rollout_timeout_s": 8}
@@ -64,6 +66,7 @@ def parse_arguments():
     topology.add_argument(
         "--audit", action="store_true", help="add crashes after responses; check audit logs"
     )
+    topology.add_argument("--skewed-clocks", action="store_true", help="each start of a node steps its clock")
     topology.add_argument("--sites", type=int, default=4)
     topology.add_argument("--shards", type=int, default=4)
     topology.add_argument("--gateway-processes", type=int, default=1, help="each gateway's min_processes")
@@ -230,7 +233,8 @@ def run_locally(arguments):
             await machine.stop_cluster()
             shutil.rmtree(output_directory / "old_disks", ignore_errors=True)
 
-    recorder = asyncio.run(run_cluster())
+    with apply_patches("skew_node_wall_clock") if arguments.skewed_clocks else nullcontext():
+        recorder = asyncio.run(run_cluster())
     with recorder:
         if arguments.audit:
             machine.collect_audit_logs(recorder)

@@ -18,6 +18,8 @@ from tests.faults.registers import SEARCHABLE_WITHIN_S
 SAVED_VIOLATION_COUNT = 20
 PRINTED_VIOLATION_COUNT = 3
 MAX_PROCESS_COUNT = 8
+# The others need the documents and searches of the usual workload.
+WATCH_RUN_CHECKERS = ("P5", "P6", "P10", "audit_trail", "moves", "upgrades", "recovery")
 
 
 def check_history(output_directory, staleness_s=SEARCHABLE_WITHIN_S):
@@ -33,7 +35,7 @@ def check_history(output_directory, staleness_s=SEARCHABLE_WITHIN_S):
             "audit_trail": check_audit_trail,
         }
     if analysis.history.select("watch_write"):
-        checkers = {"watches": check_watches, "audit_trail": check_audit_trail}
+        checkers = {"watches": check_watches} | {name: CHECKERS[name] for name in WATCH_RUN_CHECKERS}
     for name, checker in checkers.items():
         violations = [{"message": message, "records": records} for message, records in checker(analysis)]
         results[name] = {"violation_count": len(violations), "violations": violations[:SAVED_VIOLATION_COUNT]}

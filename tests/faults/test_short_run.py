@@ -35,9 +35,8 @@ def test_sites_survive_a_second_fault_after_a_demotion(tmp_path):
 
 
 def test_cursors_listings_tokens_and_audit_logs_hold_under_seeded_faults(tmp_path):
-    options = (
-        "--cursors --listings --tokens --audit --unprivileged --seed=1 --sites=3 --writers=1 --duration=30"
-    )
+    """A walk must list a document only 30 s after its put, so the faults must last longer than that."""
+    options = "--cursors --listings --tokens --audit --unprivileged --seed=1 --sites=3 --writers=1"
     run_harness(tmp_path / "run", options)
 
 

@@ -28,6 +28,12 @@ WRITERS_PER_SITE = 3
 INITIAL_WRITES_PER_WRITER = 10
 ACTION_WEIGHTS = {"create": 5, "rewrite": 2, "change_topics": 2, "change_flag": 2, "delete": 1}
 BLOCK_DURATION_S = 4
+# Each of these starts another scan of old rows, and hides no document.
+METADATA = {"kind": "case"}
+POLICY_CHANGES = {
+    "released_fields": [[], ["kind"]],
+    "share_filter": [None, METADATA, {"kind": ["case", "note"]}],
+}
 
 
 class WatchClient(RecordingClient):
@@ -67,6 +73,9 @@ class WatchWorkload:
             *((2, self.change_watches, (site,)) for site in self._sites),
             *((0.5, self.follow_events, (site,)) for site in self._sites),
             (10, self.block_member, ()),
+            (5, self.change_visibility, ()),
+            # An erasure may misjudge old matches, so the other sites have none.
+            (10, self.request_erasure, (self._sites[-1],)),
         ]
 
     async def load_documents(self):
@@ -84,7 +93,9 @@ class WatchWorkload:
         key = f"write-{next(self._numbers)}"
         text = "; ".join([FILLER, *(TOPICS[index]["text"] for index in topics), key])
         method, body = (
-            ("DELETE", None) if action == "delete" else ("PUT", {"text": text, "private": is_private})
+            ("DELETE", None)
+            if action == "delete"
+            else ("PUT", {"text": text, "private": is_private, "metadata": METADATA})
         )
         request = {"key": key, "id": document_id, "topics": topics if body else [], "private": is_private}
         path = format_document_path(document_id)
@@ -119,6 +130,22 @@ class WatchWorkload:
                 "watch_policy", site, "admin", "PATCH", "/v1/policy", request, body
             )
             await asyncio.sleep(BLOCK_DURATION_S if name == "block_sites" else 0)
+
+    async def change_visibility(self):
+        site, member = self._generator.sample(self._sites, 2)
+        fields, share_filter = map(self._generator.choice, POLICY_CHANGES.values())
+        body = {
+            "released_fields": fields,
+            "share_filters": {member.name: share_filter} if share_filter else {},
+        }
+        request = {"key": f"policy-{next(self._numbers)}", **body}
+        await self._client.send_until_answered(
+            "watch_policy", site, "admin", "PATCH", "/v1/policy", request, body
+        )
+
+    async def request_erasure(self, site):
+        record = await self._client.request_erasure(site, {})
+        self._client.records.append(record)
 
     async def read_final_events(self):
         """Wait as long as an event may take, unless all have arrived."""

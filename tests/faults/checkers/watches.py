@@ -56,6 +56,7 @@ class WatchHistory:
         }
         self.events = list_events(history, "watch_events")
         self.required, self.allowed = {}, {}
+        self._erasing_sites = {record.site for record in history.select("erasure_request")}
         writes_by_document = defaultdict(list)
         for write in list_operations(history, "watch_write"):
             writes_by_document[write.last.site, write.last.request["id"]].append(write)
@@ -84,17 +85,18 @@ class WatchHistory:
         ]
         deletion = self.deletions.get(watch_id)
         later_writes = [each for each in later_writes if deletion is None or each.start < deletion.end]
-        # No run requests an erasure, and a fault must not change the events.
+        # An erasure removes the versions that tell a rewrite from a new start. No fault may do so.
+        has_history = site not in self._erasing_sites
         restarts = [
             each
             for each, was_match in zip(writes[1:], matches, strict=False)
             if not was_match and each in later_writes
         ]
-        if later_writes and (not is_initial_match or later_writes[0].start < creation.end):
+        if later_writes and (not (is_initial_match and has_history) or later_writes[0].start < creation.end):
             self.allowed[key] = later_writes[0]
         elif restarts:
             self.allowed[key] = restarts[0]
-        has_stopped = any(
+        has_stopped = has_history and any(
             not is_match and write.start > creation.end
             for is_match, write in zip(matches, writes, strict=True)
         )

@@ -5,7 +5,9 @@ Python imports this module at start-up when its directory is on PYTHONPATH; see 
 
 import errno
 import os
+import random
 import shutil
+import sys
 import time
 from functools import partial
 from pathlib import Path
@@ -240,6 +242,13 @@ def advance_wall_clock_by_months():
     """`time.time` is 100 days ahead."""
     read_time = time.time
     time.time = lambda: read_time() + 100 * 86_400
+
+
+def skew_node_wall_clock():
+    """At each start of a node, `time.time` is wrong by up to an hour."""
+    if "tenbridge.node" in sys.orig_argv:
+        read_time, offset_s = time.time, random.uniform(-3_600, 3_600)
+        time.time = lambda: read_time() + offset_s
 
 
 def fail_watch_scans():
