@@ -84,6 +84,8 @@ One file per bug, with its cause, fix and test.
 - [A coordinator's crash left the round's sample on the nodes](coordinator-crash-leaves-sample.md)
 - [An invalid reload ended the coordinator](coordinator-exits-on-invalid-reload.md)
 - [A site with a corrupt database was reported as healthy](corrupt-site-reported-healthy.md)
+- [The short fault run with cursors could check nothing](cursor-run-checks-nothing.md)
+- [Cursors dropped and repeated hits](cursors-drop-hits.md)
 - [One cut link between two nodes blocks a cutover](cut-link-blocks-cutover.md)
 - [A cutover counted a bank that blocks one member](cutover-counts-blocking-site.md)
 - [A cutover counted a closed bank as ready](cutover-counts-refusing-site.md)
@@ -91,6 +93,7 @@ One file per bug, with its cause, fix and test.
 - [One damaged certificate disabled the checks of `provision install`](damaged-certificate-skips-install-checks.md)
 - [A flipped bit in `generation` blocked the node's replacement](damaged-generation-file.md)
 - [A damaged block header hid the rest of an audit file](damaged-header-hides-audit-records.md)
+- [A damaged `feature-level` file read as level 1](damaged-level-file-reads-as-level-1.md)
 - [A damaged private row did not hide its earlier version](damaged-private-row-is-shared.md)
 - [A damaged `site-id` file closes an intact site](damaged-site-id-closes-site.md)
 - [Damaged weights were embedded with and trained on](damaged-weights.md)
@@ -157,6 +160,7 @@ One file per bug, with its cause, fix and test.
 - [The release gate sometimes rejected a test's round](frozen-round-rejected-in-test.md)
 - [A full disk at a coordinator or a gateway blocked new versions](full-disk-blocks-versions.md)
 - [An upgraded gateway with a full disk exited at its start](full-gateway-disk-fails-upgrade.md)
+- [One wrong clock numbered a full recovery below the previous one](full-recovery-follows-one-clock.md)
 - [One node with a full disk failed every round](full-trainer-disk.md)
 - [A gateway that could not reach a leader failed its writes](gateway-cannot-reach-leader.md)
 - [A restore took its generation from one wall clock](generations-follow-wall-clock.md)
@@ -227,6 +231,7 @@ One file per bug, with its cause, fix and test.
 - [A private row was shared when its derived id changed](moved-private-row.md)
 - [A moved row keeps a shared chunk](moved-row-keeps-shared-chunk.md)
 - [A leader without room for a term segment blocked all puts](nearly-full-leader.md)
+- [A new replica counted as a second lost disk](new-replica-counts-as-lost-disk.md)
 - [The newest backup leaves a document whose case was deleted before it](newer-backup-omits-case-deletion.md)
 - [After a resize, a node deleted the shard in another node's directory](node-deletes-foreign-directory.md)
 - [One node's restart fails a round of three sites](node-restart-fails-round.md)
@@ -239,6 +244,7 @@ One file per bug, with its cause, fix and test.
 - [An old disk corrupted every replica after a loss](old-disk-after-replacement.md)
 - [An older export won by the numeric order of names](older-export-wins-by-numeric-order.md)
 - [The older text of a row is saved without a report (open)](older-text-is-not-reported.md)
+- [One death during a resize stalled the moves for ever](one-death-stalls-placement.md)
 - [One URL's `Retry-After` ended the retries at all URLs](one-retry-after-ends-all-retries.md)
 - [A sole replica lost the tail of its log silently](only-replica-loses-log-tail.md)
 - [Operators in a filter value, and a query without words, got no notice](operators-in-filter-values.md)
@@ -350,6 +356,7 @@ One file per bug, with its cause, fix and test.
 - [Replacing a row is not atomic](row-replacement-not-atomic.md)
 - [A record with `source: "row"` survived the deletion of its case](row-source-survives-case-deletion.md)
 - [A running restore scattered the chunks of long records](running-restore-scatters-chunks.md)
+- [`screen` cleared rows that it had not searched as meant](screen-clears-unsearched-rows.md)
 - [Five faults of the SDK's calls](sdk-small-faults.md)
 - [`search_batch` stayed at an isolated gateway](search-batch-does-not-fail-over.md)
 - [`search_batch` gave up at once on `overloaded`](search-batch-retries-without-backoff.md)
@@ -409,10 +416,12 @@ One file per bug, with its cause, fix and test.
 - [A shard without a majority delayed the erasure of other shards' training pairs](unavailable-shard-delays-pair-erasure.md)
 - [Loading an unchanged export again deleted training pairs](unchanged-reload-removes-pairs.md)
 - [Documents of 0.1.0 were taken for chunks on a guess](unmarked-chunks.md)
+- [A gateway that could not read `send_terms` ranked densely](unreadable-policy-ranks-densely.md)
 - [After some losses, a restore left a private document shared](unrecorded-loss-shares-private-document.md)
 - [An unrelated `*.sst` file blocked every erasure](unrelated-table-file-blocks-erasure.md)
 - [Slow sites were dropped, and failed ones awaited](unresponsive-sites.md)
 - [A bank that first starts after the upgrade is closed (open)](unstarted-member-closes-after-upgrade.md)
+- [Two ids differed after a run with lost disks and restores (not reproduced)](untraced-ids-after-restores.md)
 - [An upgrade is an outage, and the scale goals are not shown (open)](upgrade-outage-and-scale.md)
 - [An upload with more than 1,024 dimensions stopped all search](upload-dimension.md)
 - [Valid rows no longer loaded](valid-rows-no-longer-load.md)

@@ -60,4 +60,4 @@ def test_share_filters_hold_under_seeded_faults(tmp_path):
 
 
 def test_watches_give_one_event_per_match_under_seeded_faults(tmp_path):
-    run_harness(tmp_path / "run", "--watches --unprivileged --seed=1 --sites=3 --duration=20")
+    run_harness(tmp_path / "run", "--watches --skewed-clocks --unprivileged --seed=1 --sites=3 --duration=20")

@@ -57,8 +57,8 @@ GATEWAY_ROUTES = PUBLIC_ROUTES | {
     "POST /v1/access-inbox/{request_id}/approval": "approver",
     "POST /v1/access-inbox/{request_id}/denial": "approver",
     "POST /v1/watches": "analyst",
-    "GET /v1/watches": "analyst",
-    "DELETE /v1/watches/{watch_id}": "analyst",
+    "GET /v1/watches": "analyst admin",
+    "DELETE /v1/watches/{watch_id}": "analyst admin",
     "GET /v1/watch-events": "analyst",
     "POST /v1/feedback": "analyst",
     "GET /v1/backup": "admin",
@@ -108,7 +108,7 @@ NODE_METHODS = {
         read_node_history announce_restore close_site verify_site_id search_shards_bulk cancel_backup
         add_access_request read_access_request list_access_requests list_requesters
         ping_node forward_call serve_forwarded_call find_continuation erase_references read_verified_positions
-        scan_watched_shard read_site_scope delete_inherited_chunks
+        scan_watched_shard read_site_scope read_visibility_history exchange_clocks delete_inherited_chunks
         list_audit_copies stream_audit_block extend_audit_copy release_audit_copy
     """,
     "own_gateway": """
