@@ -110,7 +110,8 @@ def test_delete_command_cancels_and_records_pending_writes(cluster, client, tmp_
     with patch.object(PendingWrites, "record_call", autospec=True, side_effect=record_call) as spy:
         result = CliRunner().invoke(app, ["delete", "interrupted", "--directory", str(cluster.directory)])
     assert result.exit_code == 0
-    assert "/v1/deletions" in [each.args[1].path for each in spy.call_args_list]
+    paths = [each.args[1].path for each in spy.call_args_list]
+    assert paths[-3:] == ["/v1/deletions", "/v1/cancellations", "/v1/deletions"]
     with pytest.raises(ConflictError):
         client._run_operation(client._session.fetch_content(put))
 

@@ -148,11 +148,14 @@ def delete_documents(
             client.delete_documents(deleted_ids)
             client.delete_cases(case_ids or [])
 
+        # Another command may cancel them meanwhile.
+        had_pending_writes = pending_writes is not None and pending_writes.has_uncancelled_writes()
         send_deletions()
         if lookup_error:
             spellings, lookup_error = _look_up_ids(connection, all_ids, stored_ids)
         # A cancellation needs all shards, so it follows the deletions, which its write may have undone.
-        if not lookup_error and pending_writes and pending_writes.cancel_abandoned_writes(client):
+        if not lookup_error and pending_writes and had_pending_writes:
+            pending_writes.cancel_abandoned_writes(client)
             send_deletions()
     spellings += case_spellings
     problems = [each.detail for each in spellings if each.is_error]

@@ -49,23 +49,25 @@ class PendingWrites:
             yield
             path.unlink(missing_ok=True)
 
-    def cancel_abandoned_writes(self, client: Client) -> bool:
-        """Return whether there were any.
+    def has_uncancelled_writes(self) -> bool:
+        return any(not self._get_marker_path(path).exists() for path in self._directory.glob("*.json"))
 
-        Those of other targets are cancelled too, because other URLs may lead to the same site. Such a record
-        stays for its own target, and a marker file says that this one has cancelled it.
+    def _get_marker_path(self, path: Path) -> Path:
+        return path.with_suffix(f".{self._prefix}")
+
+    def cancel_abandoned_writes(self, client: Client) -> None:
+        """Those of other targets are cancelled too, because other URLs may lead to the same site.
+
+        Such a record stays for its own target, and a marker file says that this one has cancelled it.
         """
-        has_cancelled = False
         for path in self._directory.glob("*.json"):
-            marker_path = path.with_suffix(f".{self._prefix}")
+            marker_path = self._get_marker_path(path)
             # The request has succeeded, is still in flight, or was never sent.
             with suppress(FileNotFoundError, BlockingIOError, msgspec.DecodeError), path.open("rb") as file:
                 fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
                 if not marker_path.exists():
                     client.cancel_write(msgspec.json.decode(file.read(), type=CancellationRequest))
-                    has_cancelled = True
                     marker_path.touch()
                 if path.name.startswith(self._prefix) or time.time() - path.stat().st_mtime > _RETENTION_S:
                     for each in self._directory.glob(f"{path.stem}.*"):
                         each.unlink(missing_ok=True)
-        return has_cancelled
