@@ -47,5 +47,6 @@ Release 0.3.0 renders each PDF page to find [hidden text](bugs/hidden-content-is
 | As CSV | 2.1, 2.6, 2.4 | 2.8, 2.3, 2.3 |
 
 Half of a PDF's time is three `ctypes` calls per character, for its code, box and mapping. The rendering takes 2 ms.
+That was in grey. In colour, and at a load average of 35 to 75, the PDF files took 14.2 to 15.7 s against 2.7 to 2.8 s, the XLSX rows 4.6 to 5.6 s against 3.9 to 4.3 s, and the CSV rows 3.0 to 3.6 s against 2.5 to 2.9 s.
 
 Files are extracted one at a time. Several child processes would divide the difference from text files, and were not built.
