@@ -7,8 +7,9 @@ from msgspec.structs import replace
 
 from tenbridge.errors import ConflictError
 from tenbridge.protocol.backup import ShardEntries, encode_frame, read_frames
-from tenbridge.protocol.documents import decode_document
+from tenbridge.protocol.documents import compute_shard, decode_document
 from tests.backup.test_running_restore import (
+    IDS,
     NODE,
     SETTINGS,
     SINGLE_NODE,
@@ -146,20 +147,25 @@ def test_import_gives_each_record_consecutive_rows(cluster, tmp_path):
         assert [revisions[each] - revisions[record_id] for each in ids] == list(range(300))
 
 
-def test_retry_under_a_restored_key_deletes_the_legacy_chunks(cluster, tmp_path):
-    (admin, loader), path = create_clients(cluster), tmp_path / "backup"
-    loader.put_documents(create_legacy_lines("row", "text", 2))
+def test_retry_under_a_restored_key_deletes_the_legacy_chunks(start_cluster, tmp_path):
+    cluster, path = start_cluster(settings=SETTINGS, shards=2, **SINGLE_NODE), tmp_path / "backup"
+    admin, loader = create_clients(cluster)
+    row_id = next(each for each in IDS if (compute_shard(each, 2), compute_shard(f"{each}#2", 2)) == (0, 1))
+    loader.put_documents(create_legacy_lines(row_id, "text", 2))
     admin.create_backup(tmp_path / "earlier")
-    delete_row = partial(Gateway(cluster).send, "DELETE", "/v1/documents/row", "loader", key="key")
+    delete_row = partial(Gateway(cluster).send, "DELETE", f"/v1/documents/{row_id}", "loader", key="key")
     assert delete_row().is_success
     admin.create_backup(path)
     with (tmp_path / "earlier").open("rb") as file:
-        earlier_page = next(page for page, _ in read_frames(file) if is_document_page(page))
-    # The chunk's shard was read before the delete, and the row's shard after it.
-    chunks = filter_documents(earlier_page, "row#2".__eq__).content
-    rewrite_pages(path, lambda page: replace(page, content=chunks) if is_document_page(page) else page)
+        earlier_contents = [page.content for page, _ in read_frames(file)]
+
+    def read_shard_1_before_the_delete(page):
+        is_earlier = isinstance(page.content, ShardEntries) and page.content.shard == 1
+        return replace(page, content=earlier_contents[page.number]) if is_earlier else page
+
+    rewrite_pages(path, read_shard_1_before_the_delete)
     empty_nodes(cluster, NODE)
     admin.restore_backup(path)
-    assert loader.find_chunk_ids(["row"]) == ["row#2"]
+    assert loader.find_chunk_ids([row_id]) == [f"{row_id}#2"]
     assert delete_row().is_success
-    assert loader.find_chunk_ids(["row"]) == []
+    assert loader.find_chunk_ids([row_id]) == []

@@ -120,6 +120,18 @@ def test_discard_reports_the_removals_of_documents_that_the_shard_had_lost(clust
     admin.change_policy(reopen=True)
 
 
+def test_only_a_chosen_flag_or_a_delete_settles_a_lost_private_flag(cluster, tmp_path):
+    (admin, loader), ids = create_clients(cluster), ["inherited", "chosen", "recreated"]
+    put_all(loader, ids, "old")
+    admin.create_backup(tmp_path / "backup")
+    put_all(loader, ids, "old", private=True)
+    restore_from_nothing(cluster, tmp_path / "backup")
+    loader.put_document("chosen", "old", private=False)
+    loader.delete_document("recreated")
+    put_all(loader, ids, "new")
+    assert list_revived_items(admin) == {"inherited": "private"}
+
+
 def test_backup_of_younger_hosts_holds_no_removal_of_the_rebuilt_site(cluster, start_cluster, tmp_path):
     former_admin, former_loader = create_clients(start_cluster(settings=SETTINGS, shards=2, **SINGLE_NODE))
     former_loader.put_document("deleted", "text")

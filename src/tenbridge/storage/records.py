@@ -12,6 +12,7 @@ from tenbridge.protocol.documents import decode_document
 from tenbridge.storage.chunk_links import add_record_rows, has_link, link_replaced_records
 from tenbridge.storage.commands import DeleteRecordsCommand, PutRecordsCommand
 from tenbridge.storage.document_store import DocumentStore
+from tenbridge.storage.removals import record_shared_puts
 
 
 class RecordEffects(msgspec.Struct, frozen=True, array_like=True):
@@ -55,6 +56,7 @@ def prepare_put(
     """Store the put's effects."""
     linked_ids = link_replaced_records(store, list(_count_chunks(command.ids)), is_deletion=False)
     add_record_rows(store, len(command.ids))
+    record_shared_puts(store, command)
     _write_effects(store, key_epoch, command, linked_ids, removes_chunks)
 
 

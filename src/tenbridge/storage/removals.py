@@ -5,11 +5,14 @@ import sys
 from collections.abc import Iterable
 from functools import cache
 
+import msgspec
+
 from tenbridge.protocol.chunk_ids import is_chunk_id
 from tenbridge.protocol.data_loss import EntryId
 from tenbridge.protocol.documents import hash_document_id
 from tenbridge.protocol.generations import get_generation
 from tenbridge.protocol.removals import REMOVALS_LEVEL, Removal, RemovalKind, RemovalPosition, RemovalsPage
+from tenbridge.storage.commands import PutRecordsCommand
 from tenbridge.storage.document_store import DocumentStore
 from tenbridge.storage.term_history import TermHistory
 
@@ -17,6 +20,7 @@ MAX_PAGE_REMOVALS = 256
 MAX_PAGE_BYTES = 256 * 1024
 
 _REMOVAL = b"G"  # term, log index, number of the kind -> digests
+_SHARED_ROW = b"S"  # digest of an id -> the row of its last put with an explicit `private` of false
 _KEY = struct.Struct(">QQB")
 _KINDS: tuple[RemovalKind, ...] = ("deleted", "private", "withdrawn", "case")
 _BACKUP_ENTRY_VALUE = "backup_entry"
@@ -37,6 +41,28 @@ def record_private_puts(store: DocumentStore, ids: list[bytes]) -> None:
     """A new record counts too, because a backup may hold a shared version that the shard lacks."""
     if ids:
         record_removal(store, "private", (each for each in ids if not is_chunk_id(each.decode())))
+
+
+def record_shared_puts(store: DocumentStore, command: PutRecordsCommand) -> None:
+    """Call it before saving `command`. A put without a flag may inherit one that a loss has undone."""
+    if store.feature_level < REMOVALS_LEVEL or not (store.loss_generation or read_backup_generation(store)):
+        return
+    other_indexes = {*command.private_indexes, *command.absent_flag_indexes}
+    for index, document_id in enumerate(command.ids):
+        if index not in other_indexes and not is_chunk_id(document_id.decode()):
+            row = store.rows.row_count + index
+            store.write_entry(_SHARED_ROW + hash_document_id(document_id), row.to_bytes(8))
+
+
+def read_shared_row(store: DocumentStore, digest: bytes) -> int | None:
+    """Thread-safe."""
+    return None if (value := store.read_entry(_SHARED_ROW + digest)) is None else int.from_bytes(value)
+
+
+def read_deletion_term(store: DocumentStore, digest: bytes) -> int:
+    """Return the term of the id's last delete, or 0 if it has none or that was imported. Thread-safe."""
+    origin = msgspec.msgpack.decode(value) if (value := store.read_tombstone(digest)) else 0
+    return origin if isinstance(origin, int) else 0
 
 
 def record_backup_entry(store: DocumentStore, entry: EntryId | None) -> None:

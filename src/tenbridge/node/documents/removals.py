@@ -1,7 +1,7 @@
 """Serves a shard's removals to the gateways, and finds the documents and approvals that lack one."""
 
 import asyncio
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from typing import NamedTuple
 
 import msgspec
@@ -30,12 +30,14 @@ from tenbridge.protocol.removals import (
 )
 from tenbridge.storage.cases import get_written_case_id
 from tenbridge.storage.chunk_links import count_legacy_rows
-from tenbridge.storage.document_store import DocumentReader
+from tenbridge.storage.document_store import DocumentReader, DocumentStore
 from tenbridge.storage.removals import (
     find_imported_index,
     find_logged_index,
     read_backup_generation,
+    read_deletion_term,
     read_removals,
+    read_shared_row,
 )
 from tenbridge.storage.rows import RowSnapshot
 from tenbridge.terms.conditions import select_rows
@@ -51,7 +53,7 @@ class _ShardView(NamedTuple):
     rows: RowSnapshot
     shared_rows: RowSnapshot
     imported_row_count: int
-    get_row_term: Callable[[int], int]
+    store: DocumentStore
     approved_ids: list[str]
     import_index: int
     logged_indexes: dict[tuple[int, int], int]
@@ -93,7 +95,7 @@ class RemovalService:
             store.rows,
             store.shared_rows,
             count_legacy_rows(store),
-            store.get_row_term,
+            store,
             state.access_requests.list_approved_ids(),
             state.recovery.state.import_index,
             {each: find_logged_index(state.term_history, *each) for each in terms},
@@ -171,9 +173,21 @@ def _is_retained(view: _ShardView, removal: Removal) -> bool:
 
 
 def _lacks_removal(view: _ShardView, row: int, removal: Removal) -> bool:
-    """Return whether the live `row` precedes the lost `removal`, and is visible although that hid it."""
-    if removal.kind == "private" and not view.shared_rows.is_live(row):
+    """Return whether the live `row` is visible only because `removal` is lost."""
+    if removal.kind != "private":
+        return _precedes_removal(view, row, removal)
+    if not view.shared_rows.is_live(row):
         return False
+    if _precedes_removal(view, row, removal):
+        return True
+    # A later row has inherited the outdated flag, unless a client has chosen one or deleted the record.
+    digest = hash_document_id(view.rows.get_id(row))
+    shared_row = read_shared_row(view.store, digest)
+    is_chosen = shared_row is not None and not _precedes_removal(view, shared_row, removal)
+    return not is_chosen and read_deletion_term(view.store, digest) <= removal.term
+
+
+def _precedes_removal(view: _ShardView, row: int, removal: Removal) -> bool:
     if row < view.imported_row_count:
         return True
-    return view.get_row_term(row) <= removal.term and not _is_logged(view, removal)
+    return view.store.get_row_term(row) <= removal.term and not _is_logged(view, removal)
