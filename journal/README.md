@@ -144,6 +144,7 @@ The causes of fixed bugs are in [`bugs/`](bugs/README.md).
 - [Sketches, clipped postings and the slowest queries](vector-sketches.md)
 - [Where vectors live, and who embeds them](vector-storage.md)
 - [Changing a shard's voters](voter-changes.md)
+- [What the first fixes after 0.2.0 cost together](cost-of-the-first-fixes.md)
 - [Watches](watches.md)
 - [Watches without wall clocks, and the history of a match](watch-clocks-and-history.md)
 - [Web console](web-console.md)
