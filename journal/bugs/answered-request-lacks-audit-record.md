@@ -21,6 +21,7 @@ A final error, such as 404, is an answer too, and becomes a 503 without its reco
 Counting a [peer's copy](../audit-copies.md) as durable: blocks are hashed and sent after their sync, and a peer would need a second chain for unsynced ones.
 
 **Found while testing.** A lagging event loop runs an expired timer before it reads the result of a finished write, which would turn an overload into 503s. A wait therefore yields two more turns.
+A tester then found that the owner's node waited for no record of an access request or of its refusal. It does now, and a gateway waits for that of an erasure's receipt.
 
 **Cost.** Availability on slow disks, as above. On a healthy disk the waits are those of before; [the measurements](../audit-copies.md#measurements) have both.
 

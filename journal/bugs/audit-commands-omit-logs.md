@@ -9,6 +9,9 @@
 | `archive` omitted the last file of a stopped node, whose disk was then wiped | Only a file with a successor was final | It also copies the last file if no process holds the log's lock, without an interrupted write that the next start would detach |
 | All three commands skipped a log behind a symbolic link, or in an unreadable directory | `Path.rglob` follows no link, and ignores errors | They follow links, read each log once, and report a dangling link or an unreadable directory |
 
+The first fix stopped naming a gateway once its copies were served, although those lack its archived files, as a tester found. A silent process whose copies do not start at block 0 is now named
+until they are deleted. A node cannot tell a retired process from a stopped one, so that also follows the removal of a node.
+
 **Rejected.** Reading other gateways' records from their copies, which lack the archived files. Moving a log at the start, which could take hours, or refusing to start, which would stop a process that
 was moved under 0.2.0. Marking the last file as archived: a writer whose directory was replaced holds no lock on it, and retention would delete its later blocks.
 

@@ -241,3 +241,17 @@ def test_copy_with_a_hole_is_cut_at_the_start_and_never_becomes_a_log(store, tmp
     else:
         store.release_copy("owner", CopyRelease(file_id, len(content), hashlib.sha256(content).digest()))
     assert chain.list_recovered_logs(tmp_path / "holder") == []
+
+
+def test_silent_owner_is_named_if_its_copies_lack_archived_files(store, tmp_path):
+    for index in range(2):
+        write_blocks(tmp_path / "log", [index])
+    parts = [
+        CopyPart(chain.read_file_id(path), 0, path.read_bytes())
+        for path in chain.list_files(tmp_path / "log")
+    ]
+    for owner, copied_parts in {"complete": parts, "archived": parts[1:]}.items():
+        for part in copied_parts:
+            store.extend_copy(owner, part)
+        store.expose_copies(owner)
+    assert store.list_incomplete_owners() == ["archived"]

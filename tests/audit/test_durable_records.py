@@ -4,6 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from tenbridge.protocol.access_requests import format_request_id
 from tests.audit.support import read_log, stall_audit_disk
 from tests.process.support import apply_patches, create_cluster, get_data_directory
 from tests.support import wait_until
@@ -47,6 +48,26 @@ def test_search_waits_for_its_record(cluster, gateway, name):
         with pytest.raises(TimeoutError):
             search.result(timeout=1)
     assert "hits" in search.result()
+
+
+@pytest.mark.parametrize(
+    ("action", "expected_status"), [("request", 200), ("request_absent", 404), ("read_absent", 404)]
+)
+def test_owner_answers_an_access_request_only_after_its_record(cluster, gateway, action, expected_status):
+    cluster.create_client("site-01", "loader").put_document("request", "cash")
+    arguments = (
+        "POST",
+        "/v1/access-requests",
+        "analyst",
+        {"site": "site-01", "id": action, "justification": "reason"},
+    )
+    if action == "read_absent":
+        arguments = ("GET", f"/v1/access-requests/{format_request_id('site-01', 0, bytes(32))}", "analyst")
+    with ThreadPoolExecutor(1) as executor, stall_audit_disk(cluster, OWNER_NODE):
+        response = executor.submit(gateway.send, *arguments)
+        with pytest.raises(TimeoutError):
+            response.result(timeout=1)
+    assert response.result().status_code == expected_status
 
 
 def test_ids_of_a_deletion_are_durable_before_it_commits(cluster, gateway):

@@ -1,4 +1,4 @@
-"""A node's copies of other processes' audit files. Every method blocks. Only `read_chunk` is thread-safe.
+"""A node's copies of other processes' audit files. Every method blocks. Only reads are thread-safe.
 
 `copies/OWNER/FILE_ID.copy` is a prefix of one file of that process. It becomes a log in `recovered/` when the
 owner turns out to have lost the file, or while the owner is silent: then it is *exposed*.
@@ -150,6 +150,17 @@ class CopyStore:
             sync_path(directory)
         with suppress(FileNotFoundError):
             shutil.rmtree(self._copies_directory / owner)
+
+    def list_incomplete_owners(self) -> list[str]:
+        """Return the silent processes whose exposed copies lack the start of their log."""
+        logs = [
+            each
+            for each in _list_logs(self._audit_directory)
+            if each.is_exposed and ORIGIN_SEPARATOR not in each.file_id
+        ]
+        return sorted(
+            {each.owner for each in logs} - {each.owner for each in logs if not int(each.path.stem)}
+        )
 
     def read_chunk(self, request: RecoveredQuery) -> RecoveredChunk:
         logs = [

@@ -165,7 +165,10 @@ def _read_site(
                 arguments["cursor"] = page.cursor
     # A gateway of release 0.2.0 does not state its name.
     for name in sorted(known_gateways - read_gateways) if "" not in read_gateways else ():
-        problems[name] = "none of the given URLs answered as that gateway; pass the URL of each gateway"
+        problems[name] = (
+            "no given URL answered as that process; pass the URL of each gateway. If it is retired, "
+            f"archive and delete the nodes' logs audit/recovered/{name}.*.exposed"
+        )
 
 
 def _read_files(path: Path, query: "AuditQuery", problems: dict[str, str]) -> Iterator[list["AuditRecord"]]:

@@ -67,14 +67,14 @@ class RecoveredQuery(Struct, frozen=True):
 class RecoveredChunk(Struct, frozen=True):
     """`chunk.next_block` refers to `next_log_name`, and is None after the last log.
 
-    The copies of `active_processes` are not served, because those are not silent.
+    `unread_processes` have records that no copy serves: they are not silent, or have archived files.
     """
 
     since_level = 2
 
     chunk: AuditChunk
     next_log_name: str = ""
-    active_processes: list[str] = []
+    unread_processes: list[str] = []
 
 
 _OWN = Caller.OWN_NODE | Caller.OWN_GATEWAY

@@ -57,7 +57,7 @@ class AuditRoutes:
         records: list[AuditRecord] = []
         cursor: dict[str, int] = {}
         problems: dict[str, str] = {}
-        active_processes: set[str] = set()
+        unread_processes: set[str] = set()
 
         async def read_log(key: str) -> None:
             process, is_recovered, _ = key.partition(RECOVERED_SEPARATOR)
@@ -72,7 +72,7 @@ class AuditRoutes:
                 else:
                     reply = await self._read_recovered_log(peer, key, query)
                     key, chunk = process + RECOVERED_SEPARATOR + reply.next_log_name, reply.chunk
-                    active_processes.update(reply.active_processes)
+                    unread_processes.update(reply.unread_processes)
             except UnsupportedMethodError:
                 # A node of the previous release holds no copies.
                 return
@@ -102,7 +102,7 @@ class AuditRoutes:
             problems=problems,
             gateway=self._gateway_name,
             other_gateways=sorted(
-                active_processes - {self._gateway_name, *(each.name for each in self._site.peers)}
+                unread_processes - {self._gateway_name, *(each.name for each in self._site.peers)}
             ),
         )
         return create_json_response(await asyncio.to_thread(_encode_records, page))

@@ -73,6 +73,7 @@ class ErasureRoute:
         self._audit.record_event(
             "erasure_receipt", get_token(request), get_request_id(request), erasure_id=erasure_id
         )
+        await self._audit.persist_records()
         return create_json_response(
             ErasureResponse(erasure_id, ErasureReceipt(erasure_id, self._site.entry.name, nodes), [])
         )

@@ -71,6 +71,7 @@ class ForeignAccessService:
             await self._require_service(caller)
         except TenbridgeError as error:
             self._record_event("access_request_refused", submission.audit_id, request, code=error.code)
+            await self._audit.persist_records()
             raise
         return await run_to_completion(self._add_request(shard, request, submission.audit_id))
 
@@ -81,8 +82,10 @@ class ForeignAccessService:
             # After a retryable error, the request may still commit.
             kind = "access_request_unconfirmed" if error.retryable else "access_request_refused"
             self._record_event(kind, audit_id, request, code=error.code)
+            await self._audit.persist_records()
             raise
         self._record_event("access_request_received", audit_id, request)
+        await self._audit.persist_records()
         return request
 
     async def _read_request(self, caller: Identity, query: OwnRequestQuery) -> bytes:
@@ -98,6 +101,7 @@ class ForeignAccessService:
                 site=caller.site,
                 code=error.code,
             )
+            await self._audit.persist_records()
             raise
 
     async def _serve_request(self, caller: Identity, query: OwnRequestQuery) -> bytes:

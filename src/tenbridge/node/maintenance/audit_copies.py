@@ -71,9 +71,10 @@ class AuditCopyService:
                 # This comes first, so that a process that falls silent meanwhile is not omitted from both.
                 active_processes = list(self._missed_sync_counts)
                 reply = await asyncio.to_thread(self._store.read_chunk, request)
+                incomplete_owners = await asyncio.to_thread(self._store.list_incomplete_owners)
         except OSError as error:
             raise UnavailableError(f"a recovered log could not be read: {error.strerror}") from error
-        return replace(reply, active_processes=active_processes)
+        return replace(reply, unread_processes=active_processes + incomplete_owners)
 
     async def _expose_copies(self) -> None:
         for process in {*await self._call_store(self._store.list_processes), *self._missed_sync_counts}:

@@ -229,6 +229,8 @@ class ErasureService:
             raise
         self._state = state
         self._audit.record_event("erasure_finished", None, None, replicas=msgspec.to_builtins(replicas))
+        # A failing audit disk must not stop erasures.
+        await self._audit.persist_records(is_deferrable=True)
         for erasure in waiting:
             erasure.receipt.set_result(NodeReceipt(self._name, started_at, time.time(), replicas))
 
