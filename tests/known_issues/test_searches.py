@@ -9,9 +9,6 @@ from tenbridge.gateway.search.queries import DEFAULT_TIMEOUT_MS
 from tenbridge.terms.names import encode_names, match_names
 from tests.known_issues.support import SETTINGS, SINGLE_NODE, KnownIssueError, detect_known_issue
 from tests.process.support import Gateway, put_texts, repeat_in_background
-from tests.terms.support import TermShard, matches_term
-from tests.terms.test_matcher import search_selection
-from tests.terms.test_readings import MISS, classify_term
 
 
 @pytest.mark.xfail(reason="a search first indexes all pending rows", raises=KnownIssueError, strict=False)
@@ -33,25 +30,6 @@ def test_term_searches_succeed_during_a_bulk_load_of_numbers(start_cluster):
         assert not any(codes), codes
 
 
-@pytest.mark.xfail(reason="`9 500` may be two numbers", raises=AssertionError, strict=True)
-def test_amount_does_not_match_the_last_group_of_a_larger_one():
-    assert not matches_term("$500", "a transfer of 9 500")
-
-
-@pytest.mark.xfail(reason="no key or possible key joins these spellings", raises=AssertionError, strict=True)
-@pytest.mark.parametrize(
-    ("term", "text"),
-    [
-        ("8123 4567", "6581234567"),
-        ("+44 7700 900123", "+44 7700 900123x12"),
-        ("611 1234", "+3546111234"),
-        ("31926819", "60161331926819"),
-    ],
-)
-def test_other_spelling_is_a_hit_or_a_possible_match(term, text):
-    assert classify_term(term, text) != MISS
-
-
 @pytest.mark.xfail(reason="any word may be a title, or a further name", raises=AssertionError, strict=True)
 @pytest.mark.parametrize(
     ("name", "text"),
@@ -59,10 +37,3 @@ def test_other_spelling_is_a_hit_or_a_possible_match(term, text):
 )
 def test_name_matches_without_an_outer_word(name, text):
     assert match_names(text, encode_names([name]))[0]
-
-
-@pytest.mark.xfail(reason="an IPv6 address is not one identifier", raises=AssertionError, strict=True)
-def test_ipv6_address_in_metadata_is_a_hit_or_a_possible_match(tmp_path):
-    shard, address = TermShard(tmp_path), "2001:db8::8a2e:370:7334"
-    shard.put_text("a note", {"address": address})
-    assert any(search_selection(shard, terms=[address]))

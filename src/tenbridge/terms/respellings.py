@@ -20,6 +20,8 @@ _IDENTIFIER_RULES: list[_Rule] = [
     (re.compile(r"^\(?0(11|\d{3,4})[ )-]+15[ -]+"), r"+54 9 \1 "),
     # The numbers of Denmark, Norway and Singapore have ten digits with their calling code.
     (re.compile(r"^(?:45|47|65)(?=\d{8}$)"), ""),
+    # An attached extension.
+    (re.compile(r"(?<=\d\d)(?:x|ext\.?)\d{1,6}\b", re.IGNORECASE), ""),
     # A Hungarian IBAN pads an account of two groups with a third.
     (re.compile(r"(?<![\d-])\d{8}-\d{8}(?![\d-])"), r"\g<0>-00000000"),
 ]

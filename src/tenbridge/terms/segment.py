@@ -23,7 +23,9 @@ from tenbridge.protocol.policy import ShareFilter
 from tenbridge.storage.rows import RowSnapshot
 
 # The number is the format version. Files of another version are deleted and built again.
-FILE_SUFFIX = ".terms6"
+FILE_SUFFIX = ".terms7"
+# This format only lacks some keys, so its files are searched until they have been built again.
+OUTDATED_FILE_SUFFIX = ".terms6"
 # Larger builds cost more per row (journal/term-index.md).
 MAX_BUILD_BYTES = 2 * 1024 * 1024
 # Half the limit of `_native/scored_terms.h`.
@@ -73,6 +75,10 @@ class Segment:
     @property
     def is_damaged(self) -> bool:
         return isinstance(self.content.obj, ChecksummedMapping) and self.content.obj.is_damaged
+
+    @property
+    def is_outdated(self) -> bool:
+        return self.path is not None and self.path.suffix == OUTDATED_FILE_SUFFIX
 
     def verify_blocks(self) -> None:
         if isinstance(self.content.obj, ChecksummedMapping) and not self.content.obj.has_intact_blocks():
@@ -195,7 +201,7 @@ def save_segments(
 
 def load_segment(path: Path, on_damage: Callable[[], object] = lambda: None) -> Segment:
     size = path.stat().st_size - _CHECKSUM_BYTES
-    if path.suffix != FILE_SUFFIX or size < _FOOTER.size:
+    if path.suffix not in (FILE_SUFFIX, OUTDATED_FILE_SUFFIX) or size < _FOOTER.size:
         raise CorruptionError(f"path={path} is not a term segment")
     with path.open("rb") as file:
         file.seek(size - _FOOTER.size)

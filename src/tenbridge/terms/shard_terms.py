@@ -19,7 +19,7 @@ from tenbridge.index.bitmaps import count_set_bits
 from tenbridge.protocol.policy import ShareFilter
 from tenbridge.storage.document_store import DocumentReader
 from tenbridge.storage.rows import RowSnapshot
-from tenbridge.terms.merge_policy import compute_size_ratio, select_merged_segments
+from tenbridge.terms.merge_policy import MIN_SIZE_RATIO, compute_size_ratio, select_merged_segments
 from tenbridge.terms.segment import (
     PendingRows,
     Segment,
@@ -253,7 +253,7 @@ class ShardTerms:
         purged_rows: RowSnapshot | None = None,
         max_bytes: float = math.inf,
     ) -> TermJob | None:
-        """Return a merge that drops the dead rows of one segment. This counts the bits of the whole shard."""
+        """Return a merge that renews one stale or outdated segment. This counts the bits of the shard."""
         if not self._prepare_planning(running_job, purged_rows):
             return None
         for run in _list_segment_runs(self._view.parts, running_job):
@@ -311,8 +311,15 @@ class ShardTerms:
         return compute_size_ratio(math.inf if is_loading else rows_per_s)
 
     def _create_merge(self, segments: Sequence[Segment]) -> TermJob:
-        function = partial(self._merge_segments, segments, self._source.rows)
-        return TermJob(segments[0].start, segments[-1].stop, function)
+        """The rows of an outdated segment are read from the store."""
+        rows, parts = self._source.rows, list[Part]()
+        for each in segments:
+            parts += self._list_stored_parts(each.start, each.stop) if each.is_outdated else [each]
+        return TermJob(
+            segments[0].start,
+            segments[-1].stop,
+            lambda: self._merge_segments(_build_parts(parts, rows), rows),
+        )
 
     def _discard_damaged_segments(self, running_job: TermJob | None) -> None:
         for part in chain(*_list_segment_runs(self._view.parts, running_job)):
@@ -349,9 +356,26 @@ def _list_segment_runs(parts: Sequence[Part], running_job: TermJob | None) -> li
     return [[part.get_segment() for part in run] for is_run, run in groupby(parts, is_available) if is_run]
 
 
+def _build_parts(parts: Sequence[Part], rows: RowSnapshot) -> list[Segment]:
+    """Return segments for consecutive `parts`. Pending rows are indexed and merged in memory."""
+    segments: list[Segment] = []
+    for is_pending, run in groupby(parts, lambda part: isinstance(part, PendingRows)):
+        built: list[Segment] = []
+        for part in run:
+            built.append(build_segment([part], in_background=True) if isinstance(part, PendingRows) else part)
+            if (
+                is_pending
+                and len(due := select_merged_segments(built, MIN_SIZE_RATIO, MAX_BUILD_MERGE_BYTES)) > 1
+            ):
+                built[-len(due) :] = [merge_segments(due, rows)]
+        segments += built
+    return segments
+
+
 def _count_fitting_segments(segments: Sequence[Segment]) -> int:
     """Return how many of the last `segments` a build could merge."""
-    sizes = accumulate(len(segment.content) for segment in reversed(segments))
+    current_segments = takewhile(lambda segment: not segment.is_outdated, reversed(segments))
+    sizes = accumulate(len(segment.content) for segment in current_segments)
     return sum(size <= MAX_BUILD_MERGE_BYTES for size in sizes)
 
 
@@ -367,7 +391,7 @@ def _is_stale(segment: Segment, rows: RowSnapshot, purged_rows: RowSnapshot | No
     """A segment that reaches beyond `purged_rows` was written later, and so lacks the rows dead in it."""
     if purged_rows is None:
         live_count = count_set_bits(rows.liveness, segment.start, segment.stop)
-        return live_count < (1 - MAX_DEAD_SHARE) * segment.stored_count
+        return segment.is_outdated or live_count < (1 - MAX_DEAD_SHARE) * segment.stored_count
     return (
         segment.stop <= purged_rows.row_count
         and count_set_bits(purged_rows.liveness, segment.start, segment.stop) < segment.stored_count

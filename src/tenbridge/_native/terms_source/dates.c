@@ -88,6 +88,8 @@ static const Word *skip_preposition(const Word *word) {
     return word + (!word->digit_count && word->length <= 3 && is_listed(" of de del ", word->characters, word->length));
 }
 
+bool is_day_after_month(const Word *word) { return is_day(word) && find_month(word[-1].characters, word[-1].length); }
+
 static bool set_date(Date *date, const Word *stop, unsigned year, unsigned month, unsigned day) {
     *date = (Date){stop, year, month, day, .is_certain = month && year >= 100};
     return true;

@@ -15,6 +15,8 @@ typedef struct {
 bool is_numeric_date(const Word *words);
 /* A date of numbers, a range of two such dates, or a time. */
 const Word *find_date_stop(const Word *first);
+/* As the "15" of "Mar 15" is. */
+bool is_day_after_month(const Word *word);
 /* Reads a date of numbers, or one such as "4th of March 2026", "March 4, 2026" and "04MAR26". */
 bool read_date(const Word *first, Date *date);
 

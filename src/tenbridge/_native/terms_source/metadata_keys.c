@@ -2,6 +2,7 @@
 
 #include <string.h>
 
+#include "dates.h"
 #include "hash.h"
 #include "patterns.h"
 
@@ -178,6 +179,17 @@ static bool splits_uuid(const Text *text, const Word *first, const Word *stop) {
     return (first_uuid && first_uuid != first) || (last_uuid && last_uuid + UUID_GROUPS != stop);
 }
 
+/* Returns whether the whole `text` is a date with its century, or a fraction below 1. Its digits are then no identifier. */
+static bool is_date_or_fraction(const Text *text) {
+    const Word *first = text->words;
+    if (text->end == first + 2)
+        return is_number(first, 1, 1) && first->characters[0] == '0' && is_any_of(first[1].separator, ".,") &&
+               first[1].digit_count == first[1].length;
+    if (text->end < first + 3 || (first->length != 4 && count_leading_digits(first + 2) != 4)) return false;
+    const Word *stop = is_numeric_date(first) ? find_date_stop(first) : NULL;
+    return stop && (stop == text->end || find_date_stop(stop) == text->end);
+}
+
 /* Words and small amounts would cost memory, and `find_identifiers` never looks them up. */
 static void emit_identifier_key(void *context, WordKey key) {
     MetadataReader *reader = context;
@@ -185,9 +197,11 @@ static void emit_identifier_key(void *context, WordKey key) {
     Amount amount;
     JoinedWords words = {0};
     for (const Word *word = first; word < stop; word++) words.length += word->length, words.digit_count += word->digit_count;
-    if (!is_identifier(words) && find_ip_address_stop(first) != stop && !(stop > first + 1 && find_email_address_stop(first) == stop))
+    uint64_t address_hash;
+    bool is_ipv6_address = read_ipv6_address(first, &address_hash) && address_hash == key.hash;
+    if (!is_ipv6_address && !is_identifier(words) && find_ip_address_stop(first) != stop && !(stop > first + 1 && find_email_address_stop(first) == stop))
         return;
-    if (stop[-1].continues_amount && read_amount(first, &amount) && amount.integer_digit_count < MIN_LENGTH) return;
+    if (!is_ipv6_address && stop[-1].continues_amount && read_amount(first, &amount) && amount.integer_digit_count < MIN_LENGTH) return;
     bool has_dash = first->separator == '-' || first[1].separator == '-' || stop->separator == '-';
     if (has_dash && splits_uuid(&reader->text, first, stop)) return;
     reader->consume(reader->context, (KeyRange){create_identifier_field(key.hash), reader->field, reader->field});
@@ -215,7 +229,7 @@ static void emit_list_items(MetadataReader *reader) {
 static bool may_have_identifier(const Text *text) {
     size_t digit_count = 0;
     for (const Word *word = text->words; word < text->end; word++)
-        if ((digit_count += word->digit_count) >= MIN_DIGITS || word->separator == '@') return true;
+        if ((digit_count += word->digit_count) >= MIN_DIGITS || word->separator == '@' || word->characters[word->length] == ':') return true;
     return false;
 }
 
@@ -223,7 +237,7 @@ static bool may_have_identifier(const Text *text) {
 static void emit_identifiers(MetadataReader *reader, Span value, bool emits_list_items) {
     if (!parse_value(reader, value, false)) return;
     if (emits_list_items) emit_list_items(reader);
-    if (!may_have_identifier(&reader->text)) return;
+    if (!may_have_identifier(&reader->text) || is_date_or_fraction(&reader->text)) return;
     emit_text_keys(&reader->text, emit_identifier_key, reader);
     if (reader->text.has_zero_width_space && parse_value(reader, value, true))
         emit_text_keys(&reader->text, emit_identifier_key, reader);

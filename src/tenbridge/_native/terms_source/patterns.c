@@ -1,5 +1,7 @@
 #include "patterns.h"
 
+#include <arpa/inet.h>
+
 #include "hash.h"
 
 enum { MAX_FRACTION_DIGITS = 2, MAX_ENTRY_LENGTH = 10 };
@@ -198,6 +200,40 @@ uint64_t hash_address(const Word *first, const Word *stop) {
     for (const Word *word = first + 1; word < stop; word++)
         hash = extend_hash(extend_hash(hash, word->separator), word->hash);
     return hash;
+}
+
+static bool is_ipv6_character(uint32_t character) {
+    return is_ascii_digit(character) || character - 'a' < 6 || character == ':';
+}
+
+static bool is_ipv6_group(const Word *word) {
+    for (size_t i = 0; i < word->length; i++)
+        if (i == 4 || !is_ipv6_character(word->characters[i])) return false;
+    return word->length;
+}
+
+const Word *read_ipv6_address(const Word *first, uint64_t *hash) {
+    const uint32_t *start = first->characters;
+    if (start[first->length] != ':') return NULL;
+    size_t colon_count = start[-1] == ':' ? 1 + (start[-2] == ':') : 0;
+    /* A group before the colons belongs to the same address, but a label such as "ip:" does not. */
+    if (colon_count && is_ipv6_group(first - 1) && first[-1].characters + first[-1].length + colon_count == start) return NULL;
+    start -= colon_count == 2 ? 2 : 0;
+    char spelling[INET6_ADDRSTRLEN];
+    size_t length = 0;
+    for (; length + 1 < sizeof spelling && is_ipv6_character(start[length]); length++) spelling[length] = start[length];
+    /* A single colon after the address is punctuation. */
+    length -= length > 1 && spelling[length - 1] == ':' && spelling[length - 2] != ':';
+    spelling[length] = 0;
+    const Word *stop = first;
+    while (stop->length && stop->characters < start + length) stop++;
+    uint8_t address[sizeof(struct in6_addr)];
+    if (stop < first + 2 || stop[-1].characters + stop[-1].length > start + length || continues_digits(stop, '.') ||
+        inet_pton(AF_INET6, spelling, address) != 1)
+        return NULL;
+    *hash = extend_hash(HASH_SEED, IPV6_SALT);
+    for (size_t i = 0; i < sizeof address; i++) *hash = extend_hash(*hash, address[i]);
+    return stop;
 }
 
 /* Names with punctuation */

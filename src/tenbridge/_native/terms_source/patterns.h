@@ -12,7 +12,7 @@ enum { MIN_ATTACHED_GROUP_DIGITS = 3 };
 enum { MIN_STANDALONE_DIGITS = 8 };
 enum { CARD_GROUPS = 4, CARD_GROUP_DIGITS = 4, MAX_ALTERNATIVES = 16 };
 /* Above every code point, so that no word has the hash of a derived key. */
-enum { AMOUNT_PREFIX_SALT = 0x300000, PREFIXED_PHONE_SALT, DATE_SALT, POSSIBLE_DATE_SALT, UNPREFIXED_SALT };
+enum { AMOUNT_PREFIX_SALT = 0x300000, PREFIXED_PHONE_SALT, DATE_SALT, POSSIBLE_DATE_SALT, UNPREFIXED_SALT, IPV6_SALT };
 
 typedef struct {
     const Word *integer_stop, *stop;
@@ -95,6 +95,8 @@ bool has_attached_number(const Word *first, const Word *stop);
 const Word *find_ip_address_stop(const Word *first);
 const Word *find_email_address_stop(const Word *first);
 uint64_t hash_address(const Word *first, const Word *stop);
+/* Returns the end of an IPv6 address of at least two words, or NULL. All its spellings have one `hash`. */
+const Word *read_ipv6_address(const Word *first, uint64_t *hash);
 
 /* A name that is also written without its punctuation, such as "O'Dwyer", "S.A." and "A/S". */
 const Word *find_punctuated_stop(const Word *first);

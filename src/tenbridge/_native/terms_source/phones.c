@@ -11,6 +11,8 @@ static const char TWO_DIGIT_CALLING_CODES[] =
     " 20 27 30 31 32 33 34 36 39 40 41 43 44 45 46 47 48 49 51 52 53 54 55 56 57 58 60 61 62 63 64 65 66 81 82 84 86"
     " 90 91 92 93 94 95 98 ";
 
+static const char TEN_DIGIT_CALLING_CODES[] = " 45 47 65 220 238 248 297 354 501 592 673 679 960 ";
+
 /* The calling code is [code, code_end). The zero of "+44 (0)20" and "+39 06" lies between it and the subscriber number,
  * [subscriber, end). The pointers refer to `digits`. */
 typedef struct {
@@ -82,6 +84,9 @@ static uint64_t hash_00_seed(void) { return extend_hash(HASH_SEED, PREFIXED_PHON
 void add_stored_phone_keys(const Word *first, const Word *stop, Alternatives *keys) {
     PhoneNumber number;
     if (!read_international_number(first, stop, &number)) return;
+    /* A search takes so short a number for no phone number, but for one without its padding. */
+    if (number.end - number.subscriber < MIN_NATIONAL_DIGITS)
+        add_alternative(keys, append_subscriber(hash_unprefixed_seed(), &number));
     if (!follows_plus(first)) {
         add_alternative(keys, append_national_number(hash_00_seed(), &number));
         return;
@@ -101,9 +106,15 @@ static bool read_unprefixed_number(const Word *first, const Word *stop, PhoneNum
            (number->code_end > number->code + 1 || length == 1 + ZONE_7_DIGITS);
 }
 
+/* Ten digits are mostly an account, so only the calling codes whose numbers usually have that length count. */
+static bool read_short_unprefixed_number(const Word *first, const Word *stop, PhoneNumber *number) {
+    return copy_digits(first, stop, &number->digits) && number->digits.length == MIN_PHONE_DIGITS && split_number(number, 0) &&
+           is_listed(TEN_DIGIT_CALLING_CODES, number->code, number->code_end - number->code);
+}
+
 void add_unprefixed_phone_key(const Word *first, const Word *stop, Alternatives *keys) {
     PhoneNumber number;
-    if (read_unprefixed_number(first, stop, &number))
+    if (read_unprefixed_number(first, stop, &number) || read_short_unprefixed_number(first, stop, &number))
         add_alternative(keys, append_national_number(hash_unprefixed_seed(), &number));
 }
 

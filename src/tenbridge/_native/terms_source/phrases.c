@@ -202,6 +202,12 @@ void hash_term(const Text *term, bool is_possible, Buffer *values) {
     for (stop = first; stop < term->end;) append_joined_value(output, stop, &stop);
     append_value(output, NEXT_READING);
     ValueKind amount_kind = append_words_and_amounts(output, term);
+    /* Release 0.2.0 has no such key, so the address is a phrase too. */
+    uint64_t address_hash;
+    if (read_ipv6_address(first, &address_hash) == term->end) {
+        append_value(output, NEXT_READING);
+        append_value(output, address_hash);
+    }
     if (may_be_one_word(term)) {
         append_value(output, NEXT_READING);
         if (amount_kind != WORDS) append_marker(output, amount_kind == AMOUNT ? SEPARATE_AMOUNT : ACCOUNT_OR_AMOUNT);
@@ -244,12 +250,13 @@ static bool ends_other_value(const Word *stop) {
     return stop[-1].joint >= DOT_JOINED;
 }
 
-/* "15 500.00" may be two numbers, but "1 250 000" and "500 000" are taken for one. A group is no amount by itself if
- * only the other group has a currency, as "750" in "750 120 EUR". */
+/* "15 500.00" may be one amount or two numbers, so a later group is only a possible match, unless a currency or a date
+ * separates it. A first group is no amount by itself if only the other group has a currency, as "750" in "750 120 EUR". */
 static bool is_separate_amount(const Word *first, const Word *stop) {
     Amount amount;
     bool is_later_group = first->separator == ' ' && read_amount(first - 1, &amount) && !ends_other_value(first);
-    if (is_later_group && follows_currency(first - 1) && !precedes_currency(amount.stop - 1)) return false;
+    if (is_later_group && !(follows_currency(first - 1) ? precedes_currency(amount.stop - 1) : is_day_after_month(first - 1)))
+        return false;
     if (!read_amount(first, &amount)) return stop == first + 1 && !is_identifier_group(first);
     if (amount.integer_stop <= stop) return !amount.is_spaced || !is_later_group;
     return amount.is_spaced && stop == first + 1 && stop->characters[0] != '0' &&

@@ -6,6 +6,10 @@
 #include "keys.h"
 #include "phones.h"
 
+/* An account number of MIN_STANDALONE_DIGITS to MAX_ACCOUNT_DIGITS digits may follow its bank code without a separator. */
+enum { MAX_ACCOUNT_DIGITS = 12, MIN_BANK_CODE_DIGITS = 3, MIN_JOINED_ACCOUNT_DIGITS = 12, MAX_JOINED_ACCOUNT_DIGITS = 24 };
+enum { MAX_EXTENSION_DIGITS = 6 };
+
 typedef struct {
     const Word *words;
     WordKeyConsumer consume;
@@ -29,6 +33,15 @@ static void emit_padded_number(const Output *output, const uint32_t *digits, siz
     emit_keys(output, &keys, first, stop);
 }
 
+/* "60161331926819" may be the account 31926819. The possible keys are those of a padded number. */
+static void emit_joined_accounts(const Output *output, const uint32_t *digits, size_t length, const Word *word) {
+    if (length < MIN_JOINED_ACCOUNT_DIGITS || length > MAX_JOINED_ACCOUNT_DIGITS) return;
+    Alternatives keys = {0};
+    for (size_t count = MIN_STANDALONE_DIGITS; count <= MAX_ACCOUNT_DIGITS && count + MIN_BANK_CODE_DIGITS <= length; count++)
+        add_unpadded_key(digits + length - count, count, &keys);
+    emit_keys(output, &keys, word, word + 1);
+}
+
 /* The zeros that start a date or a later group of a number are no padding. */
 static void emit_padded_run(const Output *output, const Word *first, const Word *stop, JoinedWords run) {
     Characters digits;
@@ -47,6 +60,7 @@ static void emit_embedded_numbers(const Output *output, const Word *word) {
         if (index - start >= min_length)
             emit_key(output, hash_characters(HASH_SEED, word->characters + start, index - start), word, word + 1);
         emit_padded_number(output, word->characters + start, index - start, word, word + 1);
+        emit_joined_accounts(output, word->characters + start, index - start, word);
         start = index + 1;
     }
 }
@@ -63,6 +77,30 @@ static void emit_alternatives(const Output *output, AlternativesFunction add_key
 static inline void emit_phone_number(const Output *output, const Word *first, const Word *stop) {
     if (follows_plus(first) || starts_with_00(first)) emit_alternatives(output, add_stored_phone_keys, first, stop);
     else if (stop == first + 1) emit_alternatives(output, add_unprefixed_phone_key, first, stop);
+}
+
+/* Returns the number of digits before an attached extension, as in "900123x12" and "0123ext4", or 0. */
+static size_t count_digits_before_extension(const Word *word) {
+    if (word->digit_count == word->length) return 0;
+    size_t count = count_leading_digits(word), extension_length = count_trailing_digits(word);
+    if (!count || count + extension_length != word->digit_count || extension_length > MAX_EXTENSION_DIGITS) return 0;
+    return is_listed(" x ext ", word->characters + count, word->length - word->digit_count) ? count : 0;
+}
+
+/* If `last` has an extension, emits the keys that the words from `first` to it would have without that. */
+static void emit_number_before_extension(const Output *output, const Word *first, const Word *last) {
+    size_t count = count_digits_before_extension(last), word_count = last + 1 - first;
+    if (!count) return;
+    Word words[MAX_GROUPS];
+    memcpy(words, first, word_count * sizeof *words);
+    Word *number = &words[word_count - 1];
+    number->length = number->digit_count = count, number->hash = hash_characters(HASH_SEED, last->characters, count);
+    JoinedWords run = join_words(words, number + 1);
+    if (!is_identifier(run) || run.digit_count < run.length) return;
+    Alternatives keys = {{run.hash}, 1};
+    add_stored_phone_keys(words, number + 1, &keys);
+    if (first == last && !follows_plus(first)) add_unprefixed_phone_key(words, number + 1, &keys);
+    emit_keys(output, &keys, first, last + 1);
 }
 
 static void emit_date(const Output *output, const Word *first) {
@@ -114,6 +152,7 @@ static void emit_runs(const Output *output, const Word *first, JoinedWords run) 
             if (is_identifier(digits)) emit_key(output, digits.hash, first, word + 1);
         }
         if (run.length + word->length > MAX_LENGTH) return;
+        emit_number_before_extension(output, first, word);
         run = extend_run(run, word->characters, word->length, word->digit_count);
         if (!is_identifier(run) || is_inside_amount(word + 1)) continue;
         emit_key(output, run.hash, first, word + 1);
@@ -125,7 +164,11 @@ static void emit_runs(const Output *output, const Word *first, JoinedWords run) 
 static void emit_number_keys(const Output *output, const Word *word) {
     emit_embedded_numbers(output, word);
     emit_phone_number(output, word, word + 1);
-    if (word->digit_count == word->length) emit_padded_number(output, word->characters, word->length, word, word + 1);
+    if (word->digit_count == word->length) {
+        emit_padded_number(output, word->characters, word->length, word, word + 1);
+        emit_joined_accounts(output, word->characters, word->length, word);
+    }
+    emit_number_before_extension(output, word, word);
     /* Letters may be attached to the first group: "No1234 5678". */
     size_t count = word->digit_count;
     if (count >= MIN_ATTACHED_GROUP_DIGITS && count < word->length && count_trailing_digits(word) == count)
@@ -144,12 +187,14 @@ void emit_text_keys(const Text *text, WordKeyConsumer consume, void *context) {
         bool has_currency = word->digit_count && has_attached_currency(word);
         if (has_currency && !count_leading_digits(word)) emit_key(&output, hash_attached_currency(word), word, word);
         emit_key(&output, is_amount_group(word) ? hash_amount_group(word) : word->hash, word, word + 1);
+        uint64_t address_hash;
+        const Word *stop = word->characters[word->length] == ':' ? read_ipv6_address(word, &address_hash) : NULL;
+        if (stop) emit_key(&output, address_hash, word, stop);
         /* Two words of letters with one space between them are the common case, and start no other key. */
         if (!word->digit_count && !word[1].digit_count && word[1].separator == ' ') continue;
         if (word->digit_count) emit_number_keys(&output, word);
         if (!is_inside_amount(word)) emit_runs(&output, word, join_words(word, word + 1));
-        const Word *stop = find_email_address_stop(word);
-        if (stop) emit_key(&output, hash_address(word, stop), word, stop);
+        if ((stop = find_email_address_stop(word))) emit_key(&output, hash_address(word, stop), word, stop);
         emit_date(&output, word);
         if (!word->digit_count && (stop = find_punctuated_stop(word)) && !is_elision(word))
             emit_key(&output, join_words(word, stop).hash, word, stop);
