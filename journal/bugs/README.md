@@ -189,6 +189,7 @@ One file per bug, with its cause, fix and test.
 - [After a restore from nothing, legacy chunks survived private puts and deletes](installed-backup-keeps-legacy-chunks.md)
 - [An intact node is suspended after the upgrade](intact-node-suspended-after-upgrade.md)
 - [A filter value with an invisible character missed without a notice](invisible-character-in-filter-value.md)
+- [Numbers that a document joins to other digits missed silently, or matched wrongly](joined-numbers-miss-silently.md)
 - [A named field that no JSON line had was ignored](jsonl-ignores-absent-column.md)
 - [A deleted document was reported as kept](kept-document-is-deleted.md)
 - [A large audit block could not be exported](large-audit-block-is-not-exported.md)

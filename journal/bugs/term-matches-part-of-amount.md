@@ -23,4 +23,4 @@ matches a range without a currency beside that number, as in `500-600 EUR`. Term
 
 **Test:** `test_term_matches_only_the_same_value` in `tests/terms/test_spellings.py`.
 
-**Expected failure.** `test_amount_does_not_match_the_last_group_of_a_larger_one` in `tests/known_issues/test_searches.py`.
+**Later,** `9 500` became a [possible match](joined-numbers-miss-silently.md), which is neither a false hit nor a silent miss.

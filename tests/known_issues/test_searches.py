@@ -9,6 +9,7 @@ from tenbridge.gateway.search.queries import DEFAULT_TIMEOUT_MS
 from tenbridge.terms.names import encode_names, match_names
 from tests.known_issues.support import SETTINGS, SINGLE_NODE, KnownIssueError, detect_known_issue
 from tests.process.support import Gateway, put_texts, repeat_in_background
+from tests.terms.test_readings import MISS, classify_term
 
 
 @pytest.mark.xfail(reason="a search first indexes all pending rows", raises=KnownIssueError, strict=False)
@@ -37,3 +38,11 @@ def test_term_searches_succeed_during_a_bulk_load_of_numbers(start_cluster):
 )
 def test_name_matches_without_an_outer_word(name, text):
     assert match_names(text, encode_names([name]))[0]
+
+
+@pytest.mark.xfail(reason="only suffixes of 8 to 12 digits have keys", raises=AssertionError, strict=True)
+@pytest.mark.parametrize(
+    ("term", "text"), [("1926819", "6016131926819"), ("12345678901", "30006000011234567890189")]
+)
+def test_account_inside_a_longer_number_is_a_hit_or_a_possible_match(term, text):
+    assert classify_term(term, text) != MISS
