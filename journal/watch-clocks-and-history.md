@@ -20,10 +20,23 @@ It uses the bound that dates a creation early. An error can then give an event f
 
 ## The history
 
-A known match gives an event only on evidence that a write has ended it: a tombstone, or a version that failed under the policy of its time, after one that did not.
+A known match gives an event only on evidence that a write has ended it: a tombstone, or a version that fails both under the policy of its time and under the last one that showed its predecessor.
+The bank reports when the record next matched, by a put or a policy. A version whose predecessor or put is no longer stored has ended the match if it failed during all of its known lifetime.
 Shard 0 keeps the last 64 changes of share filters and released fields for that.
 
 The first version keyed the cache of long walks by the query itself, which is not hashable, and treated up to seven rows after a rescan's known range as known. The process tests showed both.
+
+A tester broke the first rule, "it fails under the policy of its time, and its predecessor does not", in five ways, three of them new against 0.2.0:
+
+| Case | Mistake |
+|---|---|
+| An edit during the creation lost the later event | I reported the time of the end. A put has its time before it commits, so a baseline can hold the version before it. |
+| An edit while a filter hid the document | Both versions failed under that filter, so neither counted as the end |
+| A write hid it, and a wider filter revealed it | The current version was never judged |
+| A late baseline reported rewritten old matches | A version from before the watch was judged under the policy of its own put |
+| A rewrite under a hiding filter, in a large shard | A version with an expired put was judged under the policy of its successor |
+
+`tests/watches/test_history.py` and two tests of `test_watches.py` have these cases. The same tester showed that a poller kept its role if the other gateways had met an earlier outage of that bank. A bank's answer now clears that memory.
 
 ## What remains
 

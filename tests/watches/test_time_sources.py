@@ -85,6 +85,14 @@ def test_each_gateway_tries_an_unreachable_site_only_rarely():
     assert failures.may_do_better("a", False, 2 * MAX_FAILURE_S + FAILURE_MEMORY_S)
 
 
+def test_failure_of_another_gateway_is_forgotten_once_the_site_has_answered():
+    failures, lane = PollerFailures(), Lane("north", False)
+    steps = [("a", 0, "timeout"), ("a", 0, "timeout"), ("b", 0, None), ("b", 50, None), ("b", 50, "timeout")]
+    for index, (gateway, checked_at, failure) in enumerate([*steps, steps[-1]]):
+        failures.record_reports(gateway, [LaneReport(lane, checked_at, failure=failure)], 0, 0, index * 20)
+    assert failures.may_do_better("a", False, 100)
+
+
 @pytest.mark.parametrize(("delivered_sequence", "is_stalled"), [(3, True), (4, False)])
 def test_only_a_gateway_with_a_webhook_replaces_one_that_delivers_nothing(delivered_sequence, is_stalled):
     failures = PollerFailures()

@@ -297,6 +297,32 @@ def test_each_write_is_judged_under_the_policy_of_its_time(cluster, analyst, nor
     expect_events(cluster, analyst, watch, "contemporary", [(NORTH, "left")], [NORTH])
 
 
+def test_write_ends_a_match_whatever_hides_or_reveals_it(cluster, analyst, north, north_admin):
+    def put_document(document_id, text, country):
+        north.put_document(document_id, text, {"country": country})
+
+    north_admin.change_policy(share_filters={OWN: {"country": ["DE", "FR"]}})
+    for document_id, country in (("moved", "DE"), ("edited", "FR"), ("unchanged", "FR")):
+        put_document(document_id, "resurfacing", country)
+    watch = create_watch(analyst, terms=["resurfacing"])
+    put_document("moved", "resurfacing", "IT")
+    north_admin.change_policy(share_filters={OWN: {"country": "DE"}})
+    put_document("edited", "closed", "FR")
+    put_document("unchanged", "resurfacing", "FR")
+    north_admin.change_policy(share_filters={})
+    put_document("edited", "resurfacing", "FR")
+    expect_events(cluster, analyst, watch, "resurfacing", [(NORTH, "moved"), (NORTH, "edited")], [NORTH])
+
+
+def test_late_baseline_ignores_the_policies_before_its_watch(cluster, analyst, north, north_admin):
+    north.put_document("reloaded", "preceding", {"country": "DE"})
+    north_admin.change_policy(released_fields=["country"], block_sites=[OWN])
+    watch = analyst.create_watch(terms=["preceding"], filter={"country": "DE", "site": NORTH})
+    north.put_document("reloaded", "preceding", {"country": "DE"})
+    north_admin.change_policy(unblock_sites=[OWN])
+    expect_events(cluster, analyst, watch, "preceding", [], [NORTH])
+
+
 def list_audit_records(cluster, purpose):
     page = cluster.create_client(NORTH, "auditor").query_audit(kind="foreign_watch", limit=1_000)
     return [each.fields for each in page.records if each.fields["purpose"] == purpose]

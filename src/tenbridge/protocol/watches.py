@@ -121,7 +121,7 @@ class LaneReport(Struct, frozen=True):
 class Match(Struct, frozen=True, array_like=True, gc=False):
     """A record that is not `is_new` has matched since before its watch's start time, and joins the baseline.
 
-    `start_time_ms` is the site's time of a write that has ended an earlier match or begun this one, or 0.
+    `start_time_ms` is the site's time at which it matched again after a write had ended that, or 0.
     """
 
     number: int

@@ -87,6 +87,12 @@ def find_record_put(store: DocumentStore, first_row: int) -> RecordPut | None:
     return None
 
 
+def find_later_put_time(store: DocumentStore, row: int) -> int:
+    """Return the time of the oldest known put after that of `row`, or 0. Thread-safe."""
+    start_row = max(row, store.read_value(_EXPIRED_ROW, int, 0))
+    return next((_decode_put(value).time_ms for _, value in store.scan_items(_PUT, start_row.to_bytes(8))), 0)
+
+
 def find_first_row(store: DocumentStore, min_time_ms: int) -> int | None:
     """Return the first row of the earliest put from `min_time_ms` on. Thread-safe."""
     for key, _ in store.scan_items(_WRITE_TIME, min_time_ms.to_bytes(8)):
