@@ -27,5 +27,5 @@ def test_exactly_the_listed_rows_are_cleared(listed_id, matches_records):
         rows.id_offsets, rows.id_bytes, rows.liveness, rows.row_count, hashes, matches_records, 12345
     )
     keys = map(get_record_id, IDS) if matches_records else IDS
-    expected_rows = [row for row, key in enumerate(keys) if key != listed_id]
+    expected_rows = [row for row, key in enumerate(keys) if listed_id not in (key, IDS[row])]
     assert (rows.find_live_rows().tolist(), count) == (expected_rows, len(IDS) - len(expected_rows))
