@@ -65,7 +65,7 @@ Testers and a second reading found five gaps in the first version:
 | Rolled-back disks reuse a term, so their new entries passed for the lost ones | A removal names its leader's id |
 | Only the reopening gateway was asked, although it may have been emptied | The leader of shard 0 collects a report from every running gateway |
 | A private put or case deletion after `accept-loss` found no row, and was not recorded, so a later discard undid it | Every private put is recorded. A shard that has lost data also records the hashes of deleted cases, with up to 2,048 exceptions. |
-| A repeated put without a flag inherited the backup's, and passed for the client's choice | After a loss, a shard notes the row of each put with `private` false, in 29 bytes per id. Only such a put or a delete settles a lost flag. |
+| A repeated put without a flag inherited the backup's, and passed for the client's choice | After a loss, a shard notes the row of each put with `private` false, in 29 bytes per id. Only such a put or a delete settles a lost flag, or under `default_private` a lost delete. |
 | A site that imported a backup of younger hosts had lower terms, so that backup seemed to hold its later deletes | Such a removal names the backup's generation, and is not compared with it |
 
 **Revocations** are final, so they are repeated without asking: the gateway's copy of the policy now holds them. That needs no feature level. The copy already kept later restrictions of the policy.

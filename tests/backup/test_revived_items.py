@@ -120,16 +120,21 @@ def test_discard_reports_the_removals_of_documents_that_the_shard_had_lost(clust
     admin.change_policy(reopen=True)
 
 
-def test_only_a_chosen_flag_or_a_delete_settles_a_lost_private_flag(cluster, tmp_path):
+@pytest.mark.parametrize("kind", ["private", "deleted"])
+def test_only_a_chosen_flag_or_a_delete_settles_a_lost_private_flag(cluster, tmp_path, kind):
     (admin, loader), ids = create_clients(cluster), ["inherited", "chosen", "recreated"]
     put_all(loader, ids, "old")
     admin.create_backup(tmp_path / "backup")
-    put_all(loader, ids, "old", private=True)
+    if kind == "private":
+        put_all(loader, ids, "old", private=True)
+    else:
+        admin.change_policy(default_private=True)
+        loader.delete_documents(ids)
     restore_from_nothing(cluster, tmp_path / "backup")
     loader.put_document("chosen", "old", private=False)
     loader.delete_document("recreated")
     put_all(loader, ids, "new")
-    assert list_revived_items(admin) == {"inherited": "private"}
+    assert list_revived_items(admin) == {"inherited": kind}
 
 
 def test_backup_of_younger_hosts_holds_no_removal_of_the_rebuilt_site(cluster, start_cluster, tmp_path):

@@ -9,7 +9,7 @@ import msgspec
 from tenbridge.errors import UnavailableError
 from tenbridge.node.documents.revival_checks import RevivalCheckService
 from tenbridge.node.state.shards import LocalShards, ShardReplica
-from tenbridge.protocol.chunk_ids import get_record_id
+from tenbridge.protocol.chunk_ids import get_record_id, is_chunk_id
 from tenbridge.protocol.documents import hash_document_id
 from tenbridge.protocol.method import Identity
 from tenbridge.protocol.removals import (
@@ -59,6 +59,7 @@ class _ShardView(NamedTuple):
     logged_indexes: dict[tuple[int, int], int]
     imported_indexes: dict[int, int]
     backup_generation: int
+    default_private: bool
     terms: TermView
     reader: DocumentReader
 
@@ -101,6 +102,7 @@ class RemovalService:
             {each: find_logged_index(state.term_history, *each) for each in terms},
             {term: find_imported_index(store, term) for term, _ in terms},
             read_backup_generation(store),
+            state.control.sharing.default_private or self._shards.policy.default_private,
             replica.terms.get_view(),
             replica.open_reader(),
         )
@@ -174,14 +176,14 @@ def _is_retained(view: _ShardView, removal: Removal) -> bool:
 
 def _lacks_removal(view: _ShardView, row: int, removal: Removal) -> bool:
     """Return whether the live `row` is visible only because `removal` is lost."""
-    if removal.kind != "private":
-        return _precedes_removal(view, row, removal)
-    if not view.shared_rows.is_live(row):
-        return False
+    is_shared, document_id = view.shared_rows.is_live(row), view.rows.get_id(row)
     if _precedes_removal(view, row, removal):
-        return True
+        return is_shared or removal.kind != "private"
+    would_be_private = removal.kind == "private" or view.default_private
+    if not (is_shared and would_be_private) or is_chunk_id(document_id.decode()):
+        return False
     # A later row has inherited the outdated flag, unless a client has chosen one or deleted the record.
-    digest = hash_document_id(view.rows.get_id(row))
+    digest = hash_document_id(document_id)
     shared_row = read_shared_row(view.store, digest)
     is_chosen = shared_row is not None and not _precedes_removal(view, shared_row, removal)
     return not is_chosen and read_deletion_term(view.store, digest) <= removal.term
