@@ -309,6 +309,7 @@ One file per bug, with its cause, fix and test.
 - [A replayed training import made replicas diverge](replayed-import-diverges-replicas.md)
 - [Listing access requests sent the analyst's name to every member](request-list-sends-user-name.md)
 - [A restored and reopened site kept refusing all banks](reset-policy-replaces-backup-policy.md)
+- [The first resize estimated its end in 5,049 hours](resize-estimate-counts-from-epoch.md)
 - [A respelled case shared a private numbered row](respelled-case-shares-private-row.md)
 - [Node restarts failed searches while the bank's gateways were down](restarts-without-gateway-fail-searches.md)
 - [A restore from nothing accepted another consortium's backup](restore-accepts-other-signing-key.md)

@@ -119,6 +119,8 @@ def test_progress_names_what_a_resize_awaits_and_extrapolates_its_rate():
 
     site.death_times.clear()
     site.run_steps(5)
+    unstarted = replace(site.placement, start_time=0)
+    assert describe_placement(unstarted, site.create_reports(), False, 1e9).estimated_remaining_s is None
     status = describe_placement(site.placement, site.create_reports(), False, site.placement.start_time + 10)
     assert 0 < status.fraction < 1
     assert status.estimated_remaining_s == pytest.approx(10 / status.fraction - 10)

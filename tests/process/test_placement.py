@@ -89,6 +89,14 @@ def test_directory_of_another_node_is_refused_after_a_move(data_directory, owner
         check_placement(data_directory, create_site(), "other")
 
 
+@pytest.mark.xfail(strict=True, reason="it equals the directory of a node that has just become a spare")
+def test_spare_refuses_the_unnamed_directory_of_another_node(data_directory):
+    record_placement(data_directory, create_site(), "")
+    open_placement_file(data_directory).write_value({"north": create_placement(create_site())})
+    with pytest.raises(ConfigurationError):
+        check_placement(data_directory, create_site(), "spare")
+
+
 def test_directory_of_an_earlier_release_must_hold_only_hosted_shards(data_directory):
     check_placement(data_directory, create_site(), "node")
     with pytest.raises(ConfigurationError, match="unrecorded shard_count"):

@@ -45,7 +45,8 @@ def describe_placement(
     elif placement.is_moving:
         pending_count = sum(1 - move.fraction for move in moves)
         fraction = min(1 - pending_count / max(placement.move_count, len(moves), 1), _MAX_RUNNING_FRACTION)
-        if fraction >= _MIN_ESTIMATED_FRACTION:
+        # The first moves have no `start_time` until their targets are chosen.
+        if fraction >= _MIN_ESTIMATED_FRACTION and placement.start_time:
             remaining_s = max(now - placement.start_time, 0) * (1 - fraction) / fraction
     return PlacementStatus(
         revision=placement.revision,
