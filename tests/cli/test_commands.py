@@ -2,13 +2,18 @@ import gzip
 import json
 from contextlib import suppress
 from importlib.metadata import version
+from unittest.mock import MagicMock, Mock
 
 import pytest
+from typer.testing import CliRunner
 
+from tenbridge.cli import watches
+from tenbridge.cli.connection import Connection
 from tenbridge.cli.status import print_rollout, print_sites
 from tenbridge.protocol.api import StatusResponse
 from tenbridge.protocol.coordinator_api import CoordinatorStatus
 from tenbridge.protocol.status import BuildProgress
+from tenbridge.protocol.watch_api import Watch, WatchDelay
 from tests.support import LocalCluster, wait_until
 from tests.support.commands import run_command, run_json_command
 
@@ -183,6 +188,43 @@ def test_incomplete_csv_and_batch_say_so(cluster, directory):
         for command in (["search", "account", "--csv"], ["search-batch", "-"]):
             result = run_command(*command, *condition, *options, stdin="account", expected_exit_code=1)
             assert expected_text in result.stderr
+
+
+@pytest.mark.parametrize(
+    ("arguments", "expected_text"),
+    [
+        (["note", "--filter", "kind=NOT closed"], "have the notice literal_value"),
+        (["--name", "Maria Rossi, Nordvik Trading"], "was read as one name"),
+        (["--name", "J?rgen M?ller"], "has a letter that an export has replaced"),
+        (["--identifier", "4.41712E+15"], "was rounded by a spreadsheet"),
+        (["4.41712E+15"], "was rounded by a spreadsheet"),
+        (["--name", "Eva Rossi and Dr. Paul Berg", "--name", "Rossi, Eva", "--identifier", "55171234"], ""),
+    ],
+    ids=["operator", "list", "letter", "identifier", "query", "valid"],
+)
+def test_list_for_input_that_was_not_searched_as_meant_fails(cluster, directory, arguments, expected_text):
+    cluster.wait_until_healthy()
+    cluster.create_client(role="loader").put_document("kind", "A note", {"kind": "aml"})
+    command = ("search", *arguments, "--all", "--csv", "--only-site", "site-00", *directory)
+    assert expected_text in run_command(*command, expected_exit_code=int(bool(expected_text))).stderr
+
+
+def test_batch_without_a_query_fails(directory):
+    assert "has no query" in run_command("search-batch", "-", *directory, expected_exit_code=1).stderr
+
+
+@pytest.mark.parametrize("command", ["events", "list"])
+@pytest.mark.parametrize(("delay_s", "expected_exit_code"), [(5, 0), (60, 1)])
+def test_watch_commands_fail_while_a_site_is_not_watched(monkeypatch, command, delay_s, expected_exit_code):
+    client = MagicMock()
+    client.__enter__().list_watches.return_value = [
+        Watch("id", {}, 0, "delayed", [WatchDelay("site-01", "refused", delay_s)])
+    ]
+    client.__enter__().list_watch_events.return_value = Mock(events=[], has_more=False)
+    monkeypatch.setattr(Connection, "open_gateway", lambda *_: client)
+    result = CliRunner().invoke(watches.app, [command])
+    assert result.exit_code == expected_exit_code
+    assert ("matches of site-01 (refused)" in result.output) == bool(expected_exit_code)
 
 
 def test_status_shows_progress_and_blockers(capsys):

@@ -148,6 +148,9 @@ def test_second_row_of_a_document_sends_no_second_request(cluster, open_console,
     [
         ("Names", "Eva Berg, Nordvik Trading", ["Eva Berg, Nordvik Trading"], "was searched as one name"),
         ("Names", '"Berg, Eva"; Nordvik', ["Berg, Eva", "Nordvik"], None),
+        ("Names", "Eva Berg\tNordvik Trading", ["Eva Berg", "Nordvik Trading"], None),
+        ("Names", "Eva Berg and Nordvik Ltd", ["Eva Berg and Nordvik Ltd"], "was searched as one name"),
+        ("Exclude", '"resolved" "false positive"', ["resolved", "false positive"], None),
         ("Exclude", "resolved,false positive", ["resolved", "false positive"], "was excluded separately"),
         ("Exclude", "Rossi, Maria", ["Rossi", "Maria"], "Each of “Rossi” and “Maria”"),
         ("Exclude", "4471882903,5582993014", ["4471882903", "5582993014"], "was excluded separately"),
@@ -178,3 +181,16 @@ def test_errors_name_the_fields_of_the_form(open_console, label, text, expected_
     page.get_by_label(label).fill(text)
     submit_query(page, "report")
     expect(page.get_by_role("status")).to_contain_text(expected_text)
+
+
+def test_watch_of_joined_names_is_not_called_current(cluster, open_console):
+    analyst = cluster.create_client()
+    watch = analyst.create_watch(names=["Ida Voss, Kestrel Trading"])
+    try:
+        page = open_console("site-00", "analyst")
+        page.get_by_role("link", name="Watches").click()
+        item = page.get_by_role("listitem").filter(has_text="Ida Voss")
+        expect(item).to_contain_text("may be watched as one name")
+        expect(item).not_to_contain_text("current")
+    finally:
+        analyst.delete_watch(watch.watch_id)

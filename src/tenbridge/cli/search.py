@@ -15,7 +15,7 @@ from tenbridge.cli.input import read_lines
 from tenbridge.cli.output import print_diagnostic, print_json, print_table, print_text
 from tenbridge.cli.search_export import print_csv
 from tenbridge.cli.search_options import SitesOption, parse_filter
-from tenbridge.errors import InsufficientCoverageError
+from tenbridge.errors import InsufficientCoverageError, InvalidRequestError
 from tenbridge.limits import MAX_K
 from tenbridge.terms.syntax import find_quoted_phrases, remove_quotes
 
@@ -123,20 +123,12 @@ def search_documents(
         if pages:
             is_restricted = bool(conditions or options["terms"] or exclude_terms or names or identifiers)
             _print_result(_join_pages(pages), as_json, as_csv, is_restricted)
-    if (lists_all or as_csv) and (gaps := _list_gaps(_join_pages(pages))):
-        print_diagnostic(f"error: the list may be incomplete: its results {', and '.join(gaps)}")
-        raise typer.Exit(1)
+    if lists_all or as_csv:
+        from tenbridge.cli.search_gaps import list_gaps
 
-
-def _list_gaps(response: "SearchResponse") -> list[str]:
-    """Return why matching documents may be missing from the hits."""
-    from tenbridge.protocol.notices import list_doubtful_notices
-
-    return [
-        *(f"lack {missing.site} ({missing.reason})" for missing in response.missing_sites),
-        *(f"lack {site} (withheld)" for site in response.withheld_sites),
-        *dict.fromkeys(f"have the notice {each.code}" for each in list_doubtful_notices(response.notices)),
-    ]
+        if gaps := list_gaps(_join_pages(pages), text, options["filter"], names or (), identifiers or ()):
+            print_diagnostic(f"error: the list may be incomplete: its results {', and '.join(gaps)}")
+            raise typer.Exit(1)
 
 
 def _join_pages(pages: "list[SearchResponse]") -> "SearchResponse":
@@ -191,9 +183,14 @@ def search_batch(
     as_json: JsonFlag = False,
 ) -> None:
     """Run many searches. The exit status is 1 if any of them failed, lacks a site, or may miss a match."""
+    from tenbridge.cli.search_gaps import list_gaps
+
     queries = [
         remove_quotes(line) if ignore_quotes else line for line in read_lines(queries_file) if line.strip()
     ]
+    if not queries:
+        raise InvalidRequestError(f"file={queries_file} has no query")
+    search_filter = parse_filter(conditions or (), sites or ())
     with connection.open_gateway("analyst") as client:
         results = client.search_batch(
             [{"query": query, "terms": [*(terms or ()), *find_quoted_phrases(query)]} for query in queries],
@@ -203,7 +200,7 @@ def search_batch(
             ranking=ranking.value if ranking else None,
             purpose=purpose,
             exclude_terms=exclude_terms,
-            filter=parse_filter(conditions or (), sites or ()),
+            filter=search_filter,
             group_by="case_id" if group_by_case else None,
         )
     if as_json:
@@ -218,7 +215,12 @@ def search_batch(
             elif (error := result.error) is not None:
                 print_text(f"FAILED ({error.code}): {_describe_error(error.detail, error.fields)}")
     failed_count = sum(result.response is None for result in results)
-    gap_counts = Counter(gap for result in results if result.response for gap in _list_gaps(result.response))
+    gap_counts = Counter(
+        gap
+        for query, result in zip(queries, results, strict=True)
+        if result.response
+        for gap in list_gaps(result.response, query, search_filter)
+    )
     if failed_count:
         print_diagnostic(f"error: {failed_count:,} of {len(results):,} searches failed")
     for gap, count in gap_counts.items():

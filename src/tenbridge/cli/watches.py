@@ -1,6 +1,7 @@
 """Commands that keep watches and read their events."""
 
 import time
+from collections import Counter
 from typing import TYPE_CHECKING, Annotated
 
 import msgspec
@@ -13,9 +14,12 @@ from tenbridge.cli.search_options import SitesOption, parse_filter
 from tenbridge.terms.syntax import find_quoted_phrases
 
 if TYPE_CHECKING:
-    from tenbridge.protocol.watch_api import Watch
+    from tenbridge.protocol.watch_api import Watch, WatchEvent
 
 app = typer.Typer(help="Learn when any site adds a document that matches a search.", no_args_is_help=True)
+
+# A shorter delay is within the promised time of an event.
+MAX_DELAY_S = 60
 
 UserOption = Annotated[str | None, typer.Option(help="As admin, list the watches of this user.")]
 
@@ -61,13 +65,14 @@ def create_watch(
 @app.command("list")
 @add_connection_options
 def list_watches(connection: Connection, user: UserOption = None, as_json: JsonFlag = False) -> None:
-    """List your watches, and the sites that delay them."""
+    """List your watches, and the sites that delay them. The exit status is 1 after a delay of a minute."""
     with connection.open_gateway("analyst" if user is None else "admin") as client:
         watches = client.list_watches(user=user)
     if as_json:
         print_json(watches)
     else:
         _print_watches(watches)
+    _check_delays(watches)
 
 
 @app.command("delete")
@@ -90,8 +95,12 @@ def list_events(
     cursor: Annotated[str | None, typer.Option(help="Print only the events after an earlier run.")] = None,
     as_json: JsonFlag = False,
 ) -> None:
-    """Print the time (UTC), watch id, site and document id of each of your events, oldest first."""
+    """Print the time (UTC), watch id, site and document id of each of your events, oldest first.
+
+    The exit status is 1 if a site has delayed one of your watches for a minute.
+    """
     with connection.open_gateway("analyst") as client:
+        watches = client.list_watches()
         page = client.list_watch_events(cursor)
         events = page.events
         while page.has_more:
@@ -99,7 +108,25 @@ def list_events(
             events += page.events
     if as_json:
         print_json(msgspec.structs.replace(page, events=events))
-        return
+    else:
+        _print_events(events)
+        print_diagnostic(f"Later events: --cursor {page.next_cursor}")
+    _check_delays(watches)
+
+
+def _check_delays(watches: "list[Watch]") -> None:
+    watch_counts = Counter(
+        (each.site, each.reason) for watch in watches for each in watch.delays if each.delay_s >= MAX_DELAY_S
+    )
+    for (site, reason), count in sorted(watch_counts.items()):
+        print_diagnostic(
+            f"error: {count:,} of {len(watches):,} watches may lack the matches of {site} ({reason})"
+        )
+    if watch_counts:
+        raise typer.Exit(1)
+
+
+def _print_events(events: "list[WatchEvent]") -> None:
     # `print_table` takes half a millisecond per row.
     rows = (
         (_format_time(each.detected_at), each.watch_id, each.site, each.id.replace("\n", "\\n"))
@@ -107,7 +134,6 @@ def list_events(
     )
     if events:
         print_text("\n".join(map("  ".join, rows)))
-    print_diagnostic(f"Later events: --cursor {page.next_cursor}")
 
 
 def _print_watches(watches: "list[Watch]") -> None:

@@ -1,8 +1,6 @@
 """A LangChain retriever. It needs the `langchain` extra."""
 
 import logging
-import re
-from collections.abc import Collection, Mapping
 from typing import Any
 
 import msgspec
@@ -16,13 +14,6 @@ from tenbridge.client.gateway import merge_search_options
 from tenbridge.errors import ConfigurationError, InsufficientCoverageError, InvalidRequestError
 from tenbridge.protocol.api import Hit, SearchResponse
 from tenbridge.protocol.notices import ADVISORY_CODES, list_doubtful_notices
-
-# Syntax that a name or a reference number lacks: a leading operator, quote or bracket, a range, a wildcard,
-# a comparison, or a separator between words. The sites check lists with commas themselves.
-_OPERATOR_SYNTAX = re.compile(
-    r"""^\s*(?:not\s|-\D|['"(/])|\.\.|[!%*;<=>?\[\]^{|}~\u2260\u2264\u2265]|[^\W\d]\s*[/:+]\s*[^\W\d]""",
-    re.IGNORECASE,
-)
 
 logger = logging.getLogger(__name__)
 
@@ -93,24 +84,16 @@ def _check_empty_result(response: SearchResponse, summary: dict[str, Any], condi
         raise InsufficientCoverageError(
             f"no hits, but these sites were not searched: {', '.join(sites)}", **summary
         )
-    notices = list_doubtful_notices(response.notices)
     advice = [notice for notice in response.notices if notice.code in ADVISORY_CODES]
     codes = {notice.code for notice in advice}
-    if notices or ("literal_value" in codes and _has_operator_syntax(conditions)):
-        details = " ".join(notice.detail for notice in notices + advice)
+    if notices := list_doubtful_notices(response.notices, conditions):
+        details = " ".join(notice.detail for notice in dict.fromkeys(notices + advice))
         raise InvalidRequestError(f"no hits as typed: {details}", **summary)
     if advice:
         # The details quote the user's values, which must stay out of logs.
         logger.warning(
             "no hits as typed, with notices=%s: see Client.search for their details", sorted(codes)
         )
-
-
-def _has_operator_syntax(value: object) -> bool:
-    if isinstance(value, str):
-        return bool(_OPERATOR_SYNTAX.search(value))
-    items = value.values() if isinstance(value, Mapping) else value if isinstance(value, Collection) else ()
-    return any(map(_has_operator_syntax, items))
 
 
 def _convert_hit(hit: Hit, summary: dict[str, Any]) -> Document:

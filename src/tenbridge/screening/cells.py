@@ -88,10 +88,14 @@ def list_identifier_readings(cell: str) -> list[str]:
     return readings
 
 
+def is_rounded_number(value: str) -> bool:
+    return _ROUNDED_NUMBER.fullmatch(value) is not None
+
+
 def describe_invalid_identifier(cell: str, is_column_rounded: bool) -> str | None:
     """`is_column_rounded` is a result of `has_only_rounded_numbers`."""
     values = [each.strip() for each in _LIST_SEPARATOR.split(cell) if any(map(str.isdigit, each))]
-    if any(map(_ROUNDED_NUMBER.fullmatch, values)):
+    if any(map(is_rounded_number, values)):
         return "was rounded by a spreadsheet; export the column as text"
     if is_column_rounded and _is_long_number(cell) and not _has_check_digit(cell):
         return "seems rounded by a spreadsheet; export the column as text, or write the number in groups"

@@ -7,14 +7,20 @@ const PART = new RegExp(`(?:${QUOTED}|${NUMBER_COMMA}|[^,，、،])+`, "g");
 const QUOTED_ENTRY = new RegExp(`^${QUOTED}$`);
 
 const trimEntries = (entries) => entries.map((entry) => entry.trim()).filter(Boolean);
-const splitEntries = (text) => trimEntries(text.split(/[;；؛\n]/));
+const splitEntries = (text) => trimEntries(text.split(/[;；؛\n\t]|(?<=["“”])\s+(?=["“„])/));
 const splitAtCommas = (entry) => trimEntries(entry.match(PART) ?? []);
 const removeQuotes = (entry) => (QUOTED_ENTRY.test(entry) ? entry.slice(1, -1) : entry);
 
-function parseList(text, splitEntry, describeReading) {
+/** Returns whether each side of a comma or an "and" could be a whole name. */
+export function resemblesNameList(name) {
+  const parts = trimEntries(name.split(/[,，、،\t]|\sand\s/i));
+  return parts.length > 1 && parts.every((part) => /\S\s+\S/.test(part));
+}
+
+function parseList(text, splitEntry, describeReading, isAmbiguous = () => false) {
   const entries = splitEntries(text);
   const values = entries.flatMap(splitEntry).map(removeQuotes);
-  const ambiguousEntries = entries.filter((entry) => splitAtCommas(entry).length > 1);
+  const ambiguousEntries = entries.filter((entry) => splitAtCommas(entry).length > 1 || isAmbiguous(entry));
   return {
     values: values.length ? values : undefined,
     notices: ambiguousEntries.map((entry) => ({ code: "ambiguous_comma", detail: describeReading(entry) })),
@@ -28,6 +34,7 @@ export const parseNames = (text) =>
     text,
     (entry) => [entry],
     (entry) => `“${entry}” was searched as one name. ${HINT}`,
+    (entry) => !QUOTED_ENTRY.test(entry) && resemblesNameList(entry),
   );
 
 export const parseExcludedTerms = (text) =>

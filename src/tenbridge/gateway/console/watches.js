@@ -15,6 +15,7 @@ import {
   setChildren,
 } from "./dom.js";
 import { describeMissingReason, formatCount, formatDuration, formatTime } from "./format.js";
+import { resemblesNameList } from "./lists.js";
 import { createWatchSaver, describeWatch, hasNamesAsQuery } from "./watch-conditions.js";
 
 const ITEMS_PER_STEP = 50;
@@ -153,12 +154,13 @@ function createWatchItem(watch, reload) {
     );
   const delayCount = watch.delays.length;
   const needsRepair = hasNamesAsQuery(watch.search);
+  const joinedName = watch.search.names?.find(resemblesNameList);
   return createText(
     "li",
     createText(
       "div.row",
       delayCount > 0 && createBadge("warning", `delayed at ${formatCount(delayCount, "bank")}`),
-      !delayCount && !needsRepair && createBadge("good", "current"),
+      !delayCount && !needsRepair && !joinedName && createBadge("good", "current"),
       createText("bdi.name", describeWatch(watch.search)),
       createText("span.score", `since ${formatTime(watch.created_at)}`),
       createText(
@@ -168,6 +170,8 @@ function createWatchItem(watch, reload) {
     ),
     delayCount > 0 && createText("ul.missing", watch.delays.map(createDelay)),
     needsRepair && createRepairNotice(watch, reload),
+    joinedName !== undefined &&
+      createNotice("warning", `“${joinedName}” may be watched as one name. If it is several, separate them with ";".`),
   );
 }
 
