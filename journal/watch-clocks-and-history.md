@@ -42,5 +42,6 @@ A tester broke the first rule, "it fails under the policy of its time, and its p
 
 - **An erasure before the next poll** removes the evidence. No fix is possible for an erasure with a receipt or a deadline: a history in which the middle version matched, and one in which it did not, must leave the same bytes,
   or the erased text could be tested by guessing. The bank cannot evaluate the watches earlier, because it may not have received them. The same holds once a version has expired, after 131,072 further rows of its shard.
+- The erasure after a replica's move could spare young versions. That was not tried.
 - An old match that a policy hides when a late baseline is taken gives one event when it is revealed.
-- A bank that joins later gives no event for the documents that it had before a watch's creation.
+- A bank that joins later gives no event for the documents that it had before a watch's creation. A fix needs each watch's members in the log, and a limit for the events of a broad watch. It was not tried.

@@ -18,9 +18,9 @@ Concurrent searches share the probe. It is the existing probe, so it also works 
 - `confirm_read` on every shard. It sends eight times the probes, and waits until the writes in flight are applied, so a slow disk would delay searches.
 - Probing during the scan. It hides the round trip, but needs a second scan whenever a new caller's first request revokes the leases. The own site is also the nearest, so the search waits for others anyway.
 
-**Cost.** One round trip within the site per own search, and a second if other nodes hold some of the shards. Other banks' searches are unchanged. A node that is cut off from both peers
+**Cost.** One round trip within the site per own search, and a second if other nodes hold some of the shards. The [measured median](../cost-of-the-first-fixes.md) rose by 0.1 ms, within the runs' range. Other banks' searches are unchanged. A node that is cut off from both peers
 stops answering its own site at once, instead of after its lease.
 
 **Left.** Another bank's search can reach a second node of the paused host through a first one, before any peer's message does. That needs two nodes of one site on one host.
 
-**Test.** `tests/process/test_frozen_host.py`, on real processes, replaces the simulation's expected failure.
+**Test.** `tests/process/test_frozen_host.py`, on real processes. The simulation's expected failure in `tests/known_issues` shows what is left.

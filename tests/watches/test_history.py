@@ -9,6 +9,7 @@ from tenbridge.protocol.documents import Document
 from tenbridge.protocol.watches import PastVisibility, Visibility
 from tenbridge.storage import put_history
 from tenbridge.terms.watch_history import MatchHistory, WalkCache
+from tests.known_issues.support import KnownIssueError, detect_known_issue
 from tests.terms.support import TermShard
 from tests.watches.test_scan import create_query
 
@@ -52,3 +53,16 @@ def test_version_whose_put_has_expired_is_judged_from_the_oldest_known_put(
     put_text(shard, 110, "heron")
     history = PastVisibility(OPEN, 1, 100), PastVisibility(HIDING, 2, 120)
     assert find_restart_time(shard, history) == expected_time
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="the version that ended the match has expired")
+def test_restart_is_found_after_many_further_rows(tmp_path, monkeypatch):
+    monkeypatch.setattr(put_history, "RETAINED_ROW_COUNT", 4)
+    monkeypatch.setattr(put_history, "EXPIRY_INTERVAL_ROWS", 1)
+    shard = TermShard(tmp_path)
+    for time_ms, text in enumerate(["heron", "closed", "heron"], 1):
+        put_text(shard, time_ms, text)
+    for time_ms in range(4, 14):
+        put_text(shard, time_ms, "note", f"other-{time_ms}")
+    with detect_known_issue():
+        assert find_restart_time(shard) == 3

@@ -9,6 +9,7 @@ from tenbridge import AsyncClient
 from tenbridge.errors import InvalidRequestError, LimitExceededError, NotFoundError, PermissionDeniedError
 from tenbridge.node.watches.registry import SEARCH_BYTES_PER_LIST_PAGE
 from tenbridge.protocol.watches import MAX_BASELINE_MATCHES
+from tests.known_issues.support import KnownIssueError, detect_known_issue
 from tests.process.support import repeat_in_background
 from tests.security.support import open_http_client
 from tests.support import LocalCluster
@@ -321,6 +322,20 @@ def test_late_baseline_ignores_the_policies_before_its_watch(cluster, analyst, n
     north.put_document("reloaded", "preceding", {"country": "DE"})
     north_admin.change_policy(unblock_sites=[OWN])
     expect_events(cluster, analyst, watch, "preceding", [], [NORTH])
+
+
+@pytest.mark.xfail(
+    strict=True, raises=KnownIssueError, reason="the baseline omits what the policy then hides"
+)
+def test_old_match_that_is_hidden_during_a_late_baseline_gives_no_event(cluster, analyst, north, north_admin):
+    north.put_document("concealed", "concealed", {"country": "FR"})
+    north_admin.change_policy(block_sites=[OWN])
+    watch = analyst.create_watch(terms=["concealed"])
+    north_admin.change_policy(share_filters={OWN: {"country": "DE"}}, unblock_sites=[OWN])
+    expect_events(cluster, analyst, watch, "concealed", [], [NORTH])
+    north_admin.change_policy(share_filters={})
+    with detect_known_issue():
+        expect_events(cluster, analyst, watch, "concealed", [], [NORTH])
 
 
 def list_audit_records(cluster, purpose):
