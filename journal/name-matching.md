@@ -69,3 +69,14 @@ Wrong on the way: patterns that began with `[\s,(]+` took 2 s on 4,000 spaces, a
 
 Terms got the cheap half of this. `terms/respellings.py` adds joined, split, abbreviated and padded spellings as possible matches on the query's side, so the index is unchanged, and the notice names the spelling.
 An attached extension and an account inside a longer number need keys in the index, and remain known issues.
+
+## Further readings that were rejected
+
+| Reading, as a fuzzy match that needs a boundary | Held-out pairs, precision / recall | Why not |
+|---|---|---|
+| None | 0.80 / 0.85 | |
+| Without the first word, which may be an unlisted title | 0.80 / 0.87 | `ROSSI MARIA ANNA` then lists every `Maria Anna`, and names that repeat words exceed the matcher's step limit again |
+| The given name's initial, in either order | 0.80 / 0.87 | The pairs have no namesakes, but in a bank it would list every `M. Rossi` as a hit |
+
+Both belong among the possible matches, which names do not have: that needs a second table in the request, which a bank at level 1 refuses. It was not built. Nicknames and other scripts need word lists.
+The expected failures are in `tests/known_issues/test_searches.py`.

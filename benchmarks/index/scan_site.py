@@ -180,10 +180,10 @@ def _encode_query_groups(encoder: Encoder, description: SiteDescription, build_n
     """Return the further arguments of `run_index_job`. An older build has none."""
     if "query_groups" not in inspect.signature(run_index_job).parameters:
         return {}
-    from tenbridge.index.excerpts import create_query_groups
+    from tenbridge.node.worker.excerpts import choose_text_count, create_query_groups
 
     generator = Random(build_name)
-    indices = generator.choices(range(description.row_count), k=CALIBRATION_QUERY_COUNT // 2)
+    indices = generator.choices(range(description.row_count), k=choose_text_count(description.row_count))
     groups = create_query_groups(open_corpus(description).generate_texts(0, indices), generator)
     return {"query_groups": list(map(encoder.encode_queries, groups))}
 

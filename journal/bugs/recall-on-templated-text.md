@@ -20,7 +20,7 @@
 |---|---|
 | Scan every list within 0.1 rad of the reference list | `segment_search.c` |
 | Double the lists while their worse half gives over a tenth of the hits | `segment_search.c` |
-| Calibrate five more groups: paragraphs of two lengths, documents, and keywords and passages from the text that no template gave | `excerpts.py`, `calibration.py` |
+| Calibrate five more groups: paragraphs of two lengths, documents, and keywords and passages from the text that no template gave | `worker/excerpts.py`, `calibration.py` |
 | Count every hit that the estimated bound would exclude, and complete the search at full effort. All other reduced efforts are deleted, with seven constants. | `dense_bound.c` |
 | A dense search keeps at least ten hits | `bind_search.c` |
 
@@ -51,6 +51,18 @@ The doubling adds at most 0.002 where the other two apply, but 0.01 to 0.03 for 
 
 Deleting the hybrid search's estimate altogether gave no better recall, and cost 57% on real text and 20% on the synthetic corpus.
 
+## The samples were not the segment's text
+
+An independent test of that fix found three corpora on which the new groups were empty or diluted. These are dense recalls for a letter's own sentence.
+
+| Corpus | Cause | Change | Before | After |
+|---|---|---|---|---|
+| Private letters | Only shared documents were sampled | The texts come from the job's own rows, private ones included. The codebook already depended on those, and the samples stay on the node. | 0.66 to 0.70 | 0.982 |
+| Letters in Han characters | Excerpts were cut at spaces | They are cut at the encoder's tokens. A template needs eight equal words; with five, this corpus had 0.958. | 0.62 | 0.989 |
+| Letters among five times as many notes | A group's mean hid them | Documents that are mostly template are their own kind, and a large segment samples up to 4,096 texts | 0.88 to 0.92 | 0.989, 0.977 |
+
+A kind with fewer than 16 sampled documents, about 0.4% of a large segment, still gets no group. A small segment has groups of 32, so that a slow encoder does not delay its build much.
+
 ## Cost
 
 Mean CPU ms of 0.2.0, of 5c0e1317, and of that commit on the segments of 0.2.0. The builds alternated, as [the manual](../../docs/performance/scan.md) describes.
@@ -77,8 +89,10 @@ A second effort for them would save it. On real text, long hybrid queries now co
 - **A letter's own text missed it.** Searches of reduced effort skipped the lists that hold a copy of the query. Only the estimate still does.
 - **Above k=240 the estimate was never completed.** The count of dependent hits is no longer divided by k.
 - **A filter on another subject** had 0.885 to 0.96. It is now a kind of the scan benchmark.
+- **Rare topics fell to 0.947 in an early fault run.** Its queries were whole documents, which are now a calibration group. A run of 30 minutes at 5c0e1317, with seed 7 and `--unprivileged`, had 141 cutovers,
+  no violation, and a recall of 1.0 for 4,625 such searches. Its sites are small, and most of those searches are now hybrid, so it does not isolate the cause.
 - **A letter's own text is not always its top hit, even with `exact`.** That is the ranking, not recall: only 16 terms are scored, and BM25 prefers a shorter letter. It is unchanged.
 - **An excluded phrase of a template gets `limit_exceeded`.** The refusal names its cause, and is unchanged.
 
 **Tests.** `tests/index/test_templated_text.py` checks five kinds of query on three layouts in two builds. In `tests/index/test_query_kinds.py`: `test_lists_are_added_while_they_give_hits` and
-`test_segment_of_the_first_calibration_gets_a_reserve_until_it_is_built_again`.
+`test_segment_of_the_first_calibration_gets_a_reserve_until_it_is_built_again`. `tests/training/test_sampling.py` checks the sampled rows.

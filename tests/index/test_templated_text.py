@@ -12,10 +12,10 @@ from benchmarks.passages import select_excerpt
 from benchmarks.quality.simulation import open_model
 from tenbridge.config import Settings
 from tenbridge.encoder.loading import create_initial_model
-from tenbridge.index.excerpts import create_query_groups
 from tenbridge.index.hybrid import LexicalSearch
 from tenbridge.index.jobs import run_index_job
 from tenbridge.index.version_index import VersionIndex
+from tenbridge.node.worker.excerpts import choose_text_count, create_query_groups, select_short_excerpt
 from tenbridge.training.candidate import create_candidate
 from tenbridge.training.statistics import count_statistics
 from tests.index.test_hybrid_properties import build_postings
@@ -71,7 +71,7 @@ class LetterSite:
 
     def _build_scan(self, seed):
         generator = random.Random(seed)
-        texts = generator.sample(self.texts, 512)
+        texts = generator.sample(self.texts, choose_text_count(ROW_COUNT))
         samples = self.encoder.encode_queries(select_excerpts(texts, seed))
         groups = list(map(self.encoder.encode_queries, create_query_groups(texts, generator)))
         self.index.discard_segments()
@@ -111,21 +111,31 @@ def test_recall_holds_in_every_build(site, kind, is_hybrid):
     assert min(recalls.values()) >= 0.95, recalls
 
 
-def test_excerpts_cover_every_length_and_the_text_outside_templates():
-    template = " ".join(f"t{index}" for index in range(300))
-    texts = [f"name{index} {template} own{index} remark of letter{index} {template}" for index in range(200)]
-    short, long, keywords, passages = create_query_groups(texts, random.Random(0))
-    for group, min_length, max_length in ((short, 11, 40), (long, 41, 200), (keywords, 1, 3)):
-        lengths = [len(excerpt.split()) for excerpt in group]
-        assert (
-            min_length <= min(lengths) <= 1.1 * min_length and 0.9 * max_length <= max(lengths) <= max_length
-        )
-    assert set(template.split()).isdisjoint(" ".join(keywords).split())
-    assert {tuple(passage.split()[1:3]) for passage in passages} == {("remark", "of")}
+@pytest.mark.parametrize("separator", [" ", ""], ids=["spaced", "unspaced"])
+def test_excerpts_cover_every_length_and_the_text_outside_templates(separator):
+    """Each word is one Han character. One document in twenty is a letter."""
+    generator, characters = random.Random(0), [chr(0x4E00 + index) for index in range(4_000)]
+    template, note_words, remark_words = characters[:300], characters[1_000:2_000], characters[2_000:]
+    texts = [separator.join(generator.sample(note_words, 200)) for _ in range(950)]
+    texts += [separator.join(template + remark_words[20 * index :][:20]) for index in range(50)]
+    groups = [["".join(each.split()) for each in group] for group in create_query_groups(texts, generator)]
+    short, long, note_keywords, note_passages, keywords, passages = groups
+    excerpts = ["".join(select_short_excerpt(text, generator).split()) for text in texts]
+    for group, min_length, max_length in (
+        (short, 11, 40),
+        (long, 41, 200),
+        (keywords, 1, 3),
+        (excerpts, 4, 10),
+    ):
+        assert min_length <= min(map(len, group)) <= 1.1 * min_length
+        assert 0.9 * max_length <= max(map(len, group)) <= max_length
+    assert set("".join(note_keywords + note_passages)) <= set(note_words)
+    assert set("".join(keywords)) <= set(remark_words)
+    assert sorted("".join(passages)) == remark_words[:1_000] and set(map(len, passages)) == {20}
 
 
 @pytest.mark.parametrize(
-    ("texts", "group_count"), [([], 0), (["", " "], 0), (["one"], 2), (["a b c d e"] * 2, 0)]
+    ("texts", "group_count"), [([], 0), (["", " "], 0), (["one"] * 16, 2), (["a b c d e f g h"] * 16, 0)]
 )
 def test_short_and_equal_texts_give_fewer_groups(texts, group_count):
     assert len(create_query_groups(texts, random.Random(0))) == group_count

@@ -40,6 +40,14 @@ def test_name_matches_without_an_outer_word(name, text):
     assert match_names(text, encode_names([name]))[0]
 
 
+@pytest.mark.xfail(reason="names have no possible matches", raises=AssertionError, strict=True)
+@pytest.mark.parametrize(
+    ("name", "text"), [("Maria Rossi", "M. Rossi"), ("Robert Finch", "Bob Finch"), ("Li Xiuying", "李秀英")]
+)
+def test_name_matches_an_initial_a_nickname_or_another_script(name, text):
+    assert match_names(text, encode_names([name]))[0]
+
+
 @pytest.mark.xfail(reason="only suffixes of 8 to 12 digits have keys", raises=AssertionError, strict=True)
 @pytest.mark.parametrize(
     ("term", "text"), [("1926819", "6016131926819"), ("12345678901", "30006000011234567890189")]

@@ -2,6 +2,10 @@ import asyncio
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, MagicMock
 
+import numpy as np
+
+from benchmarks.index.sites import create_snapshot
+from tenbridge.index.jobs import IndexJob, ShardRange
 from tenbridge.node.builds.samples import PAGE_SIZE, SiteSampler
 from tenbridge.protocol.documents import StoredPair
 from tenbridge.protocol.policy import SharingRules, SitePolicy
@@ -27,3 +31,17 @@ def test_pairs_of_private_documents_do_not_lengthen_an_event_loop_turn():
         sampled_pairs += reply.pairs
         next_key = reply.next_key
     assert sampled_pairs == [("999", "shared")]
+
+
+def test_calibration_samples_the_live_rows_of_the_job_including_private_ones():
+    is_live = np.arange(1_000) % 2 == 0
+    replica = MagicMock(
+        rows=create_snapshot(0, is_live), shared_rows=create_snapshot(0, np.zeros(1_000, bool))
+    )
+    replica.open_reader().read_documents = lambda rows: [SimpleNamespace(text=str(row)) for row in rows]
+    replica.state.store.scan_pairs = lambda start_key: iter(())
+    sampler = SiteSampler(MagicMock(), MagicMock(replicas={0: replica}), AsyncMock(), AsyncMock())
+    ranges = ShardRange(0, 800, 900, b""), ShardRange(1, 0, 0, b"")
+    queries, texts = asyncio.run(sampler.collect_calibration_samples(IndexJob("", 8, 0.95, 1, ranges, "")))
+    assert sorted(map(int, queries)) == list(range(0, 1_000, 2))
+    assert sorted(map(int, texts)) == list(range(800, 900, 2))

@@ -1,7 +1,8 @@
 """Hashed words, word bigrams and character trigrams: the Python side of `_native.features`."""
 
+import re
 import unicodedata
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from enum import IntEnum
 from functools import cache
 from typing import NamedTuple
@@ -23,6 +24,8 @@ class CharacterClass(IntEnum):
     IGNORED = 4
 
 
+# A token, in a text whose characters are replaced by their `CharacterClass`.
+_TOKEN = re.compile("\1[\1\3\4]*|[\2\U00020000-\U0003ffff][\3\4]*")
 # The first two planes; the C code classifies the rest by range.
 _CLASSIFIED_CODE_POINTS = 0x20000
 # Unassigned code points (Cn) count as letters, so a newer Unicode database rarely changes a class.
@@ -99,3 +102,8 @@ def _normalize_texts(texts: Sequence[str]) -> tuple[str, ...]:
     if isinstance(texts, str):
         raise TypeError("texts is one str, expected a sequence of str")
     return tuple(map(normalize_text, texts))
+
+
+def locate_tokens(text: str) -> Iterator[tuple[int, int]]:
+    """Yield the start and stop of each of the hashed encoder's tokens."""
+    return (match.span() for match in _TOKEN.finditer(text.translate(get_character_classes())))

@@ -3,7 +3,7 @@
 The number of lists to probe is a product of powers of a query's k-th score and of one of its best centroid
 scores. The exponents are fitted to the positions of the exact hits' lists; real searches then set the factor.
 A mean over all queries would let those on common topics compensate for those on rare ones, so each group of
-queries must reach the target by itself. Documents and excerpts (`excerpts.py`) have their own groups, because
+queries must reach the target by itself. Documents and excerpts have their own groups, because
 a hit that shares only one passage with the query can be in a distant list.
 """
 

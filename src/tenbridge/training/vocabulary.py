@@ -4,24 +4,20 @@ Deleting a word from the text removes it from every part of a model: its terms, 
 bigrams and the rows that they train. A threshold on hashed features would not, because those collide.
 """
 
-import re
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from itertools import chain
 
-from tenbridge.encoder.features import get_character_classes, normalize_text
+from tenbridge.encoder.features import locate_tokens, normalize_text
 from tenbridge.training.samples import Pair, SiteSample
 from tenbridge.training.vocabulary_sum import compute_cells, decode_shared_cells
-
-# The hashed encoder's tokens, in a text whose characters are replaced by their `CharacterClass`.
-_TOKEN = re.compile("\1[\1\3\4]*|[\2\U00020000-\U0003ffff][\3\4]*")
 
 
 def select_words(sample: SiteSample, max_word_count: int) -> list[str]:
     """Return the `max_word_count` words that occur in the most distinct texts and queries of `sample`."""
     counts: Counter[str] = Counter()
     for text in dict.fromkeys(chain(sample.texts, *sample.pairs, *sample.negative_pairs)):
-        words = dict.fromkeys(text[start:stop] for start, stop in _locate_words(text))
+        words = dict.fromkeys(text[start:stop] for start, stop in locate_tokens(text))
         counts.update(dict.fromkeys(map(normalize_text, words), 1))
     return [word for word, _ in counts.most_common(max_word_count)]
 
@@ -37,7 +33,7 @@ class Vocabulary:
     def filter_text(self, text: str) -> str:
         """Replace each word that is not in the vocabulary by a space."""
         kept_parts, kept_start = [], 0
-        for start, stop in _locate_words(text):
+        for start, stop in locate_tokens(text):
             if not self._contains_word(text[start:stop]):
                 kept_parts.append(text[kept_start:start])
                 kept_start = stop
@@ -46,7 +42,7 @@ class Vocabulary:
     def filter_pairs(self, pairs: Sequence[Pair]) -> list[Pair]:
         """A pair is left out if its query or its document has no word left."""
         filtered = {text: self.filter_text(text) for text in set(chain.from_iterable(pairs))}
-        usable_texts = {text for text, remainder in filtered.items() if any(_locate_words(remainder))}
+        usable_texts = {text for text, remainder in filtered.items() if any(locate_tokens(remainder))}
         return [(filtered[pair[0]], filtered[pair[1]]) for pair in pairs if usable_texts.issuperset(pair)]
 
     def _contains_word(self, word: str) -> bool:
@@ -54,7 +50,3 @@ class Vocabulary:
             cells = compute_cells(normalize_text(word), self._key, len(self._is_cell_shared))
             is_shared = self._is_word_shared[word] = bool(self._is_cell_shared[cells].all())
         return is_shared
-
-
-def _locate_words(text: str) -> Iterator[tuple[int, int]]:
-    return (match.span() for match in _TOKEN.finditer(text.translate(get_character_classes())))

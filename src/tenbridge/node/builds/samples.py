@@ -1,6 +1,7 @@
 """Samples of a site's training pairs and documents, for training and index calibration."""
 
 import asyncio
+import math
 import random
 import secrets
 from itertools import islice
@@ -10,9 +11,11 @@ import numpy as np
 from tenbridge.background_budget import TaskPacer
 from tenbridge.errors import UnavailableError
 from tenbridge.index.bitmaps import get_bits
+from tenbridge.index.jobs import IndexJob
 from tenbridge.node.state.data_loss import DataLossGuard
 from tenbridge.node.state.shards import LocalShards, ShardReplica
 from tenbridge.node.state.sharing import require_current_rules
+from tenbridge.node.worker.excerpts import choose_text_count, select_short_excerpt
 from tenbridge.protocol.documents import StoredPair
 from tenbridge.protocol.method import Identity
 from tenbridge.protocol.site import SAMPLE_PAIRS, SAMPLE_TEXTS, PairsReply, PairsRequest, TextsRequest
@@ -29,12 +32,16 @@ CALIBRATION_QUERY_COUNT = 512
 _END_KEY = b"\xff" * 33
 
 
-def _sample_live_rows(snapshot: RowSnapshot, count: int, generator: np.random.Generator) -> list[int]:
+def _sample_live_rows(
+    snapshot: RowSnapshot, count: int, generator: np.random.Generator, start: int = 0, stop: int | None = None
+) -> list[int]:
     """Listing all rows of a large shard would hold the event loop, so random rows are tried first."""
-    drawn_rows = generator.choice(snapshot.row_count, min(4 * count, snapshot.row_count), replace=False)
+    stop = snapshot.row_count if stop is None else min(stop, snapshot.row_count)
+    row_count = max(stop - start, 0)
+    drawn_rows = start + generator.choice(row_count, min(4 * count, row_count), replace=False)
     live_rows = drawn_rows[get_bits(snapshot.liveness, drawn_rows)]
-    if len(live_rows) < count:
-        live_rows = snapshot.find_live_rows()
+    if len(live_rows) < min(count, row_count):
+        live_rows = snapshot.find_live_rows(start, stop)
     rows: list[int] = generator.choice(live_rows, min(count, len(live_rows)), replace=False).tolist()
     return rows
 
@@ -102,23 +109,31 @@ class SiteSampler:
                 await self._pacer.pace_step(sum(map(len, page_texts)), len(page_texts) / limit)
         return texts
 
-    async def collect_calibration_samples(self) -> tuple[list[str], list[str]]:
-        """Return training queries of the local shards with short excerpts of documents, and those documents.
+    async def collect_calibration_samples(self, job: IndexJob) -> tuple[list[str], list[str]]:
+        """Return training queries of the local shards with short excerpts, and texts of the job's rows.
 
         At least half are excerpts: training queries alone would cover only the topics that have pairs.
+        Private documents count too. They are searched, and only this node's worker gets the samples.
         """
-        share = CALIBRATION_QUERY_COUNT // len(self._shards.replicas)
+        share, generator = CALIBRATION_QUERY_COUNT // len(self._shards.replicas), np.random.default_rng()
+        excerpt_generator = random.Random()
         queries: list[str] = []
-        texts: list[str] = []
         for replica in self._shards.replicas.values():
             pairs = list(islice(replica.state.store.scan_pairs(b""), share // 2))
             queries += [pair.query for _, pair in pairs]
-            rows = _sample_live_rows(replica.shared_rows, share - len(pairs), np.random.default_rng())
-            texts += (shard_texts := await _read_texts(replica, rows))
-            for words in map(str.split, shard_texts):
-                length = random.randint(4, 10)
-                start = random.randint(0, max(len(words) - length, 0))
-                queries.append(" ".join(words[start : start + length]))
+            rows = _sample_live_rows(replica.rows, share - len(pairs), generator)
+            queries += [
+                select_short_excerpt(text, excerpt_generator) for text in await _read_texts(replica, rows)
+            ]
+        texts: list[str] = []
+        text_share = choose_text_count(job.row_count) / max(job.row_count, 1)
+        for item in job.ranges:
+            if item.shard in self._shards.replicas:
+                replica = self._shards.replicas[item.shard]
+                count = math.ceil(text_share * (item.stop - item.start))
+                texts += await _read_texts(
+                    replica, _sample_live_rows(replica.rows, count, generator, item.start, item.stop)
+                )
         return queries, texts
 
     async def _select_training_rows(self, replica: ShardReplica) -> RowSnapshot:

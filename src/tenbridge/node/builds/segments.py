@@ -217,7 +217,7 @@ class IndexMaintenance:
 
     async def _build_segment(self, sha256: str, job: IndexJob) -> None:
         model_path = await self._models.fetch(sha256)
-        sample_queries, sample_texts = await self._sampler.collect_calibration_samples()
+        sample_queries, sample_texts = await self._sampler.collect_calibration_samples(job)
         with self._assignments.borrow_workers(sha256, job) as helpers:
             build_job = BuildJob(
                 str(model_path), msgspec.msgpack.encode(job), sample_queries, len(helpers), sample_texts

@@ -18,9 +18,9 @@ from tenbridge.encoder.base import Encoder, InvalidModelError
 from tenbridge.encoder.loading import load_encoder
 from tenbridge.errors import TenbridgeError, UnavailableError
 from tenbridge.index.assignment import run_assignment_task
-from tenbridge.index.excerpts import create_query_groups
 from tenbridge.index.jobs import IndexJob, run_index_job
 from tenbridge.logs import configure_logging
+from tenbridge.node.worker.excerpts import create_query_groups
 from tenbridge.node.worker.jobs import (
     BUILD_JOB_THREAD_COUNT,
     EMBED_JOB_THREAD_COUNT,
