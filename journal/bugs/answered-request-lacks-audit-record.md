@@ -23,6 +23,8 @@ Counting a [peer's copy](../audit-copies.md) as durable: blocks are hashed and s
 **Found while testing.** A lagging event loop runs an expired timer before it reads the result of a finished write, which would turn an overload into 503s. A wait therefore yields two more turns.
 A tester then found that the owner's node waited for no record of an access request or of its refusal. It does now, and a gateway waits for that of an erasure's receipt.
 
+The status test failed now and then, because it took the report of an earlier test's stall for its own. It now starts from a healthy site.
+
 **Cost.** Availability on slow disks, as above. On a healthy disk the waits are those of before; [the measurements](../audit-copies.md#measurements) have both.
 
 **Test.** `tests/audit/test_slow_disk.py`. The fault check no longer accepts a lost record of a search or a write attempt, nor one that was answered faster than its disk syncs.

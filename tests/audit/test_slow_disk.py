@@ -96,6 +96,8 @@ def test_status_names_a_stalled_disk(cluster, gateway, name):
         gateway.search("cash", timeout_ms=200)
         return expected_problem in get_status()["problems"]
 
+    # The stall of an earlier test is reported for some seconds after its end.
+    wait_until(lambda: get_status()["healthy"])
     with stall_audit_disk(cluster, name):
         wait_until(has_problem, 25)
         assert not get_status()["healthy"]

@@ -255,7 +255,12 @@ class AdminRoutes:
         await self._record_change("token_revocation", request, is_deferrable=True, name=name)
         outcome = await self._commit_action(write, TokenRevocation(name))
         await self._expire_tokens()
-        await self._save_policy_copy()
+        try:
+            await self._save_policy_copy()
+        except UnavailableError:
+            # A silent parent fails the audit log too, which must not stop a revocation. It copies that later.
+            if self._audit.is_writable:
+                raise
         now = self._tokens.clock.read_latest_time()
         return create_json_response(outcome.token and _describe_token(outcome.token, now))
 
