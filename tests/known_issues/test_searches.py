@@ -54,3 +54,12 @@ def test_name_matches_an_initial_a_nickname_or_another_script(name, text):
 )
 def test_account_inside_a_longer_number_is_a_hit_or_a_possible_match(term, text):
     assert classify_term(term, text) != MISS
+
+
+@pytest.mark.xfail(reason="only spellings of the given words match", raises=AssertionError, strict=True)
+@pytest.mark.parametrize(
+    ("name", "text"),
+    [("Robert Okafor", "Bob Okafor"), ("Maria Rossi", "M. Rossi"), ("Ivan Petrov", "Иван Петров")],
+)
+def test_name_matches_its_nickname_initial_or_transliteration(name, text):
+    assert match_names(text, encode_names([name]))[0]

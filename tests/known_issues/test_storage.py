@@ -2,12 +2,15 @@
 
 import pytest
 
+from tenbridge.errors import ConfigurationError
+from tenbridge.node.state.reserved_ids import check_reserved_ids
 from tenbridge.protocol.documents import Document, TrainingPair, hash_document_id
 from tenbridge.storage.commands import AddPairsCommand
 from tenbridge.terms.conditions import encode_case_ranges
 from tests.erasure.test_erasure import find_files
 from tests.erasure.test_references import read_erasure_state, save_draft, schedule_pass
 from tests.known_issues.support import SETTINGS, SINGLE_NODE, KnownIssueError, detect_known_issue
+from tests.node.test_reserved_ids import create_shard
 from tests.process.support import create_texts, get_data_directory
 from tests.storage.support import apply_command
 from tests.storage.test_shard_state import create_state, put_documents
@@ -131,3 +134,9 @@ def test_stored_record_with_the_reserved_source_is_found_by_its_case(tmp_path):
     shard.put_documents([Document("note-1", "text", b'{"case_id":"case-81"}', source="row")])
     with detect_known_issue():
         assert shard.find_ids(encode_case_ranges(["case-81"])) == {"note-1"}
+
+
+@pytest.mark.xfail(reason="the suffix is reserved for chunks", raises=ConfigurationError, strict=True)
+def test_node_upgrades_a_shard_with_an_id_that_ends_like_a_chunk(tmp_path):
+    create_shard(tmp_path, 2, ["report#chunk=2"])
+    check_reserved_ids(tmp_path)

@@ -11,6 +11,7 @@ from tenbridge.training.samples import SiteSample
 from tests.known_issues.support import KnownIssueError, detect_known_issue
 from tests.training.consortium import create_sample
 from tests.training.test_release_gate import TOLERANCE, WEIGHTS
+from tests.training.test_vocabulary import create_vocabulary
 
 
 @pytest.mark.xfail(reason="only training pairs say what is relevant", raises=KnownIssueError, strict=True)
@@ -33,3 +34,10 @@ def test_decline_on_a_topic_without_pairs_is_rejected():
     assert "dense_held_out_mrr fell" in get_rejection_reason(unpaired.pairs, unpaired.texts)
     with detect_known_issue():
         assert get_rejection_reason(paired.pairs, paired.texts + unpaired.texts)
+
+
+@pytest.mark.xfail(reason="words of fewer than three sites may be names", raises=AssertionError, strict=True)
+def test_pairs_in_the_language_of_two_sites_are_trained():
+    pairs = [("rahanpesu", "rahanpesu epäily")]
+    vocabulary = create_vocabulary([["rahanpesu epäily"]] * 2 + [["cash deposit"]] * 5)
+    assert vocabulary.filter_pairs(pairs) == pairs

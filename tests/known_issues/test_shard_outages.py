@@ -1,0 +1,58 @@
+"""Absent nodes and hung disks that stop or delay a shard, in virtual time."""
+
+import pytest
+
+from tests.known_issues.support import KnownIssueError, detect_known_issue
+from tests.simulation.shard_log_cluster import SimulatedCluster
+from tests.simulation.test_shard_log_scenarios import start_cluster, write_entry
+from tests.simulation.voter_scenarios import demote_node
+
+RECOVERY_TIMEOUT_S = 60
+MAX_BARRIER_DELAY_S = 2.75
+
+
+@pytest.mark.xfail(reason="only one peer holds the stop notice", raises=KnownIssueError, strict=True)
+def test_shard_survives_one_death_during_a_planned_restart():
+    cluster, _, restarted_node, _ = start_cluster()
+    notices = restarted_node.core.create_stop_notice(cluster.names)
+    cluster.send_messages(restarted_node.name, notices)
+    cluster.kill(restarted_node)
+    cluster.run_for(0.1)
+    cluster.kill(cluster.nodes[notices[0][0]])
+    restarted_node.start()
+    cluster.run_for(RECOVERY_TIMEOUT_S)
+    with detect_known_issue():
+        assert restarted_node.has_lease()
+
+
+@pytest.mark.xfail(reason="only a leader promotes a learner", raises=KnownIssueError, strict=True)
+def test_demoted_node_that_returns_replaces_a_dead_voter():
+    cluster, leader, voter, demoted_node = start_cluster()
+    demote_node(cluster, demoted_node)
+    write_entry(cluster)
+    cluster.kill(voter)
+    cluster.blocked_links.clear()
+    cluster.run_for(RECOVERY_TIMEOUT_S)
+    with detect_known_issue():
+        assert leader.has_lease()
+
+
+@pytest.mark.xfail(reason="the absent node may hold a log", raises=KnownIssueError, strict=True)
+def test_new_shard_starts_with_two_of_its_three_nodes():
+    cluster = SimulatedCluster(0, 3)
+    cluster.kill(cluster.nodes[cluster.names[-1]])
+    cluster.run_for(RECOVERY_TIMEOUT_S)
+    with detect_known_issue():
+        assert cluster.list_leaders()
+
+
+@pytest.mark.xfail(reason="a follower that probes is never demoted", raises=KnownIssueError, strict=True)
+def test_follower_with_a_hung_disk_delays_only_the_first_barriers():
+    """The deletion of long records sends dozens of barriers, one after another."""
+    cluster, _, follower, _ = start_cluster()
+    follower.write_delay_s = 1_000
+    for _ in range(1_000):
+        write_entry(cluster)
+    durations_s = [write_entry(cluster, is_barrier=True) for _ in range(31)]
+    with detect_known_issue():
+        assert durations_s[-1] < MAX_BARRIER_DELAY_S / 2
