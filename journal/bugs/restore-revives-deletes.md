@@ -75,6 +75,7 @@ A refusal for 100,000 revived documents of 200,000 took 0.38 to 0.46 s, before t
 A reopening waits up to a second for the gateways' polls. Each removed document and each private put takes 20 bytes for ever in its shard and on each gateway. A reopening after a loss hashes the live ids of each shard that has lost a removal. A gateway also reads the tokens' revision once a second.
 
 **Still open.** If every gateway that has the copy is stopped, or loses its disk with the nodes, the remaining inputs equal those of a site that never had the delete, so no fix is possible. The copy is also empty before the finalisation and after a change of the shard count.
+`--accept-revived` forgets the whole log entries of the accepted items, also if that reopening then fails, so a later restore does not report them.
 A lost put that only changed a text or its metadata is not recorded: that would be a copy of every write.
 
 **Tests.** `tests/backup/test_revived_items.py`. The expected failure is `test_delete_after_the_backup_survives_the_loss_of_the_gateways_too` in `tests/backup/test_restore_limits.py`.

@@ -80,16 +80,17 @@ def test_directory_that_has_lost_a_shard_is_accepted(data_directory):
     check_placement(data_directory, create_site(), "node")
 
 
-@pytest.mark.parametrize("owner", ["node", ""], ids=["present_release", "earlier_release"])
-def test_directory_of_another_node_is_refused_after_a_move(data_directory, owner):
+@pytest.mark.parametrize(("owner", "saved_shards"), [("node", (0,)), ("", (0, 1))])
+def test_directory_of_another_node_is_refused_after_a_move(data_directory, owner, saved_shards):
     record_placement(data_directory, create_site(), owner)
-    open_placement_file(data_directory).write_value({"north": create_placement(create_site(shards=(0,)))})
-    check_placement(data_directory, create_site(shards=(2,)), "node")
+    open_placement_file(data_directory).write_value(
+        {"north": create_placement(create_site(shards=saved_shards))}
+    )
+    check_placement(data_directory, replace(create_site(shards=(2,)), placement_revision=5), "node")
     with pytest.raises(ConfigurationError, match=r"holds shards=\[0, 1\]"):
         check_placement(data_directory, create_site(), "other")
 
 
-@pytest.mark.xfail(strict=True, reason="it equals the directory of a node that has just become a spare")
 def test_spare_refuses_the_unnamed_directory_of_another_node(data_directory):
     record_placement(data_directory, create_site(), "")
     open_placement_file(data_directory).write_value({"north": create_placement(create_site())})

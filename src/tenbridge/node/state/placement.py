@@ -47,16 +47,13 @@ def check_placement(data_directory: Path, site: SiteEntry, node_name: str) -> No
     hosted_shards = {shard for node in site.nodes if node.name == node_name for shard in node.shards}
     stored, expected = read_placement(data_directory), Placement(site.name, site.shard_count)
     file = open_placement_file(data_directory)
-    if site.placement_revision or file.path.exists():
-        saved = (file.value or {}).get(site.name)
-        if saved and saved.revision >= site.placement_revision:
-            hosted_shards = set(saved.get_hosted_shards(node_name))
-        else:
-            saved = None
-        # The node deletes the shards that have moved, once their leaders confirm that. Without the owner's
-        # name, the directory is this node's if it has the shards that its own placement gives this node.
-        if (stored and stored.node) or saved is None or hosted_shards <= stored_shards:
+    if stored and stored.node:
+        if site.placement_revision or file.path.exists():
+            # The node deletes the shards that have moved, once their leaders confirm that.
             hosted_shards |= stored_shards
+    elif saved := (file.value or {}).get(site.name):
+        # Without the owner's name, only the directory's own placement shows that a shard was this node's.
+        hosted_shards = set(saved.get_hosted_shards(node_name))
     if stored is None:
         is_same = all(_fits_shard_count(data_directory, shard, site.shard_count) for shard in stored_shards)
     else:
