@@ -55,6 +55,7 @@ def parse_arguments():
     scenario.add_argument("--cursors", action="store_true", help="add searches that follow their cursors")
     scenario.add_argument("--sharing", action="store_true", help="run the share filter workload instead")
     scenario.add_argument("--watches", action="store_true", help="run the workload of watches instead")
+    workload.add_argument("--erasures", action="store_true", help="with --watches, one site erases")
     workload.add_argument("--listings", action="store_true", help="add listings of each site's documents")
     workload.add_argument("--tokens", action="store_true", help="add named tokens and their revocations")
     workload.add_argument("--full-recall", action="store_true", help="the consortium has recall_target=1")
@@ -188,7 +189,8 @@ async def record_history(arguments, cluster, injector):
     )
     with Recorder(arguments.output_directory, parameters) as recorder:
         record = record_sharing_run if arguments.sharing else record_run
-        record = record_watch_run if arguments.watches else record
+        if arguments.watches:
+            record = partial(record_watch_run, has_erasures=arguments.erasures)
         if isinstance(injector, SharingRaceInjector):
             record = partial(record_sharing_run, workload_type=SharingRaceWorkload)
         await record(cluster, injector, recorder, arguments.seed, arguments.duration, size)

@@ -58,10 +58,12 @@ class WatchClient(RecordingClient):
 class WatchWorkload:
     """Each document has one writer, and each site one reader of its events."""
 
-    def __init__(self, client, generator):
+    def __init__(self, client, generator, has_erasures):
         self._client = client
         self._generator = generator
         self._sites = client.cluster.sites
+        # An erasure may misjudge old matches, so the other sites have none.
+        self._erasing_sites = self._sites[-1:] if has_erasures else []
         self._numbers = itertools.count()
         self._writers = [(site, {}) for site in self._sites for _ in range(WRITERS_PER_SITE)]
         self._watch_ids = {site.name: [] for site in self._sites}
@@ -74,8 +76,7 @@ class WatchWorkload:
             *((0.5, self.follow_events, (site,)) for site in self._sites),
             (10, self.block_member, ()),
             (5, self.change_visibility, ()),
-            # An erasure may misjudge old matches, so the other sites have none.
-            (10, self.request_erasure, (self._sites[-1],)),
+            *((10, self.request_erasure, (site,)) for site in self._erasing_sites),
         ]
 
     async def load_documents(self):
@@ -167,10 +168,10 @@ class WatchWorkload:
                 return cursor
 
 
-async def record_watch_run(cluster, injector, recorder, seed, duration_s, workload_size):
+async def record_watch_run(cluster, injector, recorder, seed, duration_s, workload_size, has_erasures):
     generator = random.Random(f"{seed}/watches")
     async with aclosing(WatchClient(cluster, recorder, generator)) as client:
-        watches, models = WatchWorkload(client, generator), ModelWorkload(client, generator)
+        watches, models = WatchWorkload(client, generator, has_erasures), ModelWorkload(client, generator)
         workloads = [watches, models]
         if shard_count := workload_size.moved_shard_count:
             workloads.append(MoveWorkload(client, random.Random(f"{seed}/moves"), shard_count, []))
