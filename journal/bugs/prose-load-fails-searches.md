@@ -20,4 +20,4 @@ weighting the limit by the index size was not tried.
 An independent test measured short loads at 2 to 3.5 times their former duration, and [one slow node](slow-node-throttles-bulk-loads.md) throttles them.
 
 **Test.** `test_default_searches_succeed_during_a_bulk_load_of_prose`, which passed ten of ten runs on a busy machine, and
-`tests/node/test_put_backpressure.py`. `test_term_searches_succeed_during_a_bulk_load_of_numbers` is an expected failure.
+`tests/node/test_put_backpressure.py`. `test_admitted_backlog_of_numbers_needs_no_more_indexing_than_one_of_prose` is an expected failure.

@@ -21,4 +21,4 @@ and the slow one had applied 183 of 256 entries when the put had timed out.
 **Not fixed.** Pacing by the slow follower would bound the stall, but would let one slow disk set the rate of every load. It was not tried.
 No run returned a wrong result.
 
-**Test.** The expected failure `test_slow_node_and_one_peer_serve_directly_after_a_load` in `tests/known_issues/test_slow_disks.py`.
+**Test.** The expected failure `test_slow_node_and_one_peer_serve_directly_after_a_load` in `tests/known_issues/test_shard_outages.py`, in virtual time. The figures above are from its predecessor on real processes.

@@ -6,6 +6,7 @@ from playwright.sync_api import expect
 from tenbridge.errors import InvalidRequestError
 from tenbridge.integrations.langchain import TenbridgeRetriever
 from tests.console.support import add_filter, click_button, submit_query
+from tests.known_issues.support import KnownIssueError, detect_known_issue
 from tests.support import wait_until
 from tests.support.commands import run_command
 
@@ -117,22 +118,27 @@ def test_holder_list_after_a_cutover_changes_the_version_of_the_whole_page(open_
     expect(page.get_by_role("status")).to_contain_text("Model version 2")
 
 
-@pytest.mark.xfail(
-    reason="known issue: that bank gets a tenth of the timeout", raises=AssertionError, strict=False
-)
+@pytest.mark.xfail(reason="that bank gets a tenth of the timeout", raises=KnownIssueError, strict=True)
 def test_console_waits_for_a_bank_that_was_unresponsive(cluster, open_console):
+    """A busy machine can only prolong a search, so the shortest of three counts."""
+
+    def measure_search_ms():
+        with page.expect_response("**/v1/search") as response:
+            page.get_by_role("searchbox").fill("card")
+            page.get_by_role("searchbox").press("Enter")
+        return response.value.json().get("took_ms", 0)
+
     page, names = open_console("site-00", "analyst"), cluster.list_names("node", "site-02")
+    analyst = cluster.create_client("site-00")
     cluster.pause(*names)
     try:
-        analyst = cluster.create_client("site-00")
         wait_until(lambda: analyst.search("card", timeout_ms=8_000).took_ms < 4_000)
-        page.get_by_role("searchbox").fill("card")
-        page.get_by_role("searchbox").press("Enter")
-        page.wait_for_timeout(1_500)
+        durations_ms = [measure_search_ms() for _ in range(3)]
     finally:
         cluster.resume(*names)
     wait_until(lambda: not analyst.search("card", timeout_ms=8_000).missing_sites)
-    expect(page.get_by_role("status")).to_contain_text("Searched 3 of 3 banks", timeout=5_000)
+    with detect_known_issue():
+        assert min(durations_ms) >= 4_000
 
 
 def test_console_sends_one_search_while_a_bank_is_unresponsive(open_console):

@@ -1,18 +1,20 @@
 """What other parties can infer from the data that they receive by design."""
 
-import time
+from unittest.mock import MagicMock, Mock
 
 import numpy as np
 import pytest
 
 from tenbridge import load_encoder
+from tenbridge.config import Settings
 from tenbridge.encoder.hashed import create_hashed_encoder
+from tenbridge.node.builds import embedding
 from tenbridge.training.coordinator_round import Phase
 from tenbridge.training.evaluation import evaluate_candidate
 from tenbridge.training.samples import SiteSample
 from tests.known_issues.support import SETTINGS, SINGLE_NODE, KnownIssueError, detect_known_issue
-from tests.process.support import SEARCH_TIMEOUT_MS, create_texts, put_texts
-from tests.support import wait_until
+from tests.process.support import SEARCH_TIMEOUT_MS
+from tests.simulation.rollout_consortium import read_time, run_in_virtual_time
 from tests.training.consortium import create_sample, start_consortium
 from tests.training.support import SITES, ModelRound
 from tests.training.test_round_driver import run_in_event_loop
@@ -104,17 +106,20 @@ def test_difference_of_two_rounds_does_not_reveal_the_counts_of_a_site():
         assert difference.tolist() != first_round.sites[SITES[0]].statistics.tolist()
 
 
-@pytest.mark.xfail(
-    reason="a build's duration is its size over its rate", raises=KnownIssueError, strict=False
-)
-def test_duration_of_a_build_does_not_reveal_a_second_digit_of_the_document_count(start_cluster):
+@pytest.mark.xfail(reason="a build's duration is its size over its rate", raises=KnownIssueError, strict=True)
+def test_duration_of_a_build_does_not_reveal_a_second_digit_of_the_document_count(monkeypatch):
+    """Time is virtual."""
     rate, document_count, rounded_count = 10, 149, 100
-    cluster = start_cluster(settings=SETTINGS | {"reembed_rate_limit": rate}, sites=1, **SINGLE_NODE)
-    put_texts(cluster, create_texts("case", document_count))
-    coordinator = cluster.create_coordinator_client(read_retry_timeout_s=120)
-    version = coordinator.publish_model(create_hashed_encoder(2048).serialize())
-    start_time = time.monotonic()
-    wait_until(lambda: coordinator.get_status().active_version == version)
-    estimate = rate * (time.monotonic() - start_time)
+    monkeypatch.setattr(embedding, "read_clock", read_time)
+    settings = Settings(reembed_rate_limit=rate)
+    embedder = embedding.RowEmbedder(MagicMock(), Mock(), Mock(), Mock(), Mock(), settings, Mock())
+
+    async def measure_build_duration():
+        start_time, remaining_count = read_time(), document_count
+        while remaining_count:
+            remaining_count -= await embedder._wait_for_rate_limit(remaining_count)
+        return read_time() - start_time
+
+    estimate = rate * run_in_virtual_time(measure_build_duration())
     with detect_known_issue():
         assert abs(estimate - document_count) >= document_count - rounded_count

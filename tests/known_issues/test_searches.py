@@ -1,34 +1,31 @@
 """Valid searches that are refused, or that misread a spelling."""
 
 import random
-from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from tenbridge.gateway.search.queries import DEFAULT_TIMEOUT_MS
+from tenbridge.node.state.backlog import MAX_BUSY_BACKLOG_BYTES
 from tenbridge.terms.names import encode_names, match_names
-from tests.known_issues.support import SETTINGS, SINGLE_NODE, KnownIssueError, detect_known_issue
-from tests.process.support import Gateway, put_texts, repeat_in_background
+from tests.known_issues.support import KnownIssueError, detect_known_issue
+from tests.terms.support import TermShard
 from tests.terms.test_readings import MISS, classify_term
+from tests.training.test_vocabulary import create_random_words
 
 
-@pytest.mark.xfail(reason="a search first indexes all pending rows", raises=KnownIssueError, strict=False)
-def test_term_searches_succeed_during_a_bulk_load_of_numbers(start_cluster):
-    generator = random.Random(1)
-    texts = [" ".join(map(str, generator.sample(range(100_000), 250))) for _ in range(1_000)]
-    cluster = start_cluster(settings=SETTINGS, sites=1, **SINGLE_NODE | {"shards": 32})
-    gateway, codes = Gateway(cluster), []
+@pytest.mark.xfail(reason="the backlog is limited by its text's size", raises=KnownIssueError, strict=True)
+def test_admitted_backlog_of_numbers_needs_no_more_indexing_than_one_of_prose(tmp_path):
+    """A term search first indexes the backlog of all the node's shards."""
 
-    def load_documents(prefix):
-        put_texts(cluster, {f"{prefix}-{index}": text for index, text in enumerate(texts * 4)})
+    def measure_index_bytes(name, words):
+        shard, generator = TermShard(tmp_path / name), random.Random(1)
+        while shard.terms.count_backlog_bytes() < MAX_BUSY_BACKLOG_BYTES:
+            shard.put_text(" ".join(generator.choices(words, k=250)), document_id=str(shard.rows.row_count))
+        return sum(map(len, shard.terms.get_view().get_segments()))
 
-    def search_once():
-        codes.append(gateway.search("cash", terms=["cash"], timeout_ms=DEFAULT_TIMEOUT_MS).get("code"))
-
-    with repeat_in_background(search_once, interval_s=0.1), ThreadPoolExecutor(4) as executor:
-        list(executor.map(load_documents, range(4)))
+    prose_bytes = measure_index_bytes("prose", create_random_words(30_000, seed=1))
+    number_bytes = measure_index_bytes("numbers", list(map(str, range(100_000))))
     with detect_known_issue():
-        assert not any(codes), codes
+        assert number_bytes <= 2 * prose_bytes
 
 
 @pytest.mark.xfail(reason="any word may be a title, or a further name", raises=AssertionError, strict=True)

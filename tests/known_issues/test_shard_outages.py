@@ -2,6 +2,7 @@
 
 import pytest
 
+from tenbridge.gateway.writes.writer import WRITE_TIMEOUT_S
 from tests.known_issues.support import KnownIssueError, detect_known_issue
 from tests.simulation.shard_log_cluster import SimulatedCluster
 from tests.simulation.test_shard_log_scenarios import start_cluster, write_entry
@@ -56,3 +57,28 @@ def test_follower_with_a_hung_disk_delays_only_the_first_barriers():
     durations_s = [write_entry(cluster, is_barrier=True) for _ in range(31)]
     with detect_known_issue():
         assert durations_s[-1] < MAX_BARRIER_DELAY_S / 2
+
+
+@pytest.mark.parametrize(
+    "write_count",
+    [
+        0,
+        pytest.param(
+            3_000,
+            marks=pytest.mark.xfail(
+                reason="the slow node must first catch up", raises=KnownIssueError, strict=True
+            ),
+        ),
+    ],
+)
+def test_slow_node_and_one_peer_serve_directly_after_a_load(write_count):
+    cluster, _, slow_node, stopped_node = start_cluster()
+    slow_node.write_delay_s = 1
+    for _ in range(write_count):
+        write_entry(cluster)
+    cluster.kill(stopped_node)
+    acknowledged_count = cluster.counters["writes"]
+    cluster.submit_write()
+    cluster.run_for(WRITE_TIMEOUT_S)
+    with detect_known_issue():
+        assert cluster.counters["writes"] > acknowledged_count

@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from tests.known_issues.support import SETTINGS, KnownIssueError, detect_known_issue
-from tests.process.support import Gateway, apply_patches, get_data_directory, list_replica_nodes
+from tests.process.support import apply_patches, get_data_directory, list_replica_nodes
 from tests.support import wait_until
 
 SLOW_NODE = "site-00-node-0"
@@ -78,15 +78,3 @@ def test_load_beside_a_slow_node_reaches_half_the_rate_without_it(cluster):
     stopped_rate = measure_load_rate(cluster, texts, 7)
     with detect_known_issue():
         assert slow_rate >= stopped_rate / 2
-
-
-@pytest.mark.xfail(reason="the slow node must first catch up", raises=KnownIssueError, strict=False)
-def test_slow_node_and_one_peer_serve_directly_after_a_load(cluster):
-    delay_fsync(cluster, 1_000)
-    measure_load_rate(cluster, create_prose_texts(), 20)
-    cluster.terminate("site-00-node-2")
-    gateway = Gateway(cluster)
-    status_code = gateway.send("PUT", "/v1/documents/report", "loader", {"text": "text"}).status_code
-    error_code = gateway.search("text", timeout_ms=1_000).get("code")
-    with detect_known_issue():
-        assert (status_code, error_code) == (200, None)
