@@ -28,6 +28,9 @@ and one false result: a 0.5-point `l` that was drawn in the next pixel. The marg
 | CSS shorthands, specificity, `@media screen` and off-screen text were misread | Only simple rules were read | `extraction/css.py` reads them |
 | An attached table, or a workbook as text, shared its private rows | Nothing looked for a flag in a text | The file is rejected (`loading/embedded_flags.py`) |
 
+A reviewer then found that this rejected a form with `Account type | Private` above `Verified | Yes`. The header must now also name an id or a text, and the column ends at any other word.
+The override is `--default-flag false`, because `--hidden-content load` would also share other files' hidden text.
+
 **Rejected.**
 
 - Rejecting a text file with hidden content. Most marketing e-mails and many templates have some.

@@ -271,5 +271,19 @@ def test_text_with_a_private_row_is_rejected(tmp_path, suffix, flag):
     }[suffix]
     text, _ = read_file(tmp_path, suffix, content, workbooks_as_text=True)
     assert text.startswith("rejected: the file holds a table") == (flag == "true")
-    for options in ({"default_flag": True}, {"hidden_content": HiddenContent.LOAD}):
+    for options in ({"default_flag": True}, {"default_flag": False}):
         assert flag in read_file(tmp_path, suffix, content, workbooks_as_text=True, **options)[0]
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "Account type | Private\nIdentity verified | Yes",
+        "Account type\tPrivate\nNumber of cards\t1",
+        "She is a retail client, private\nAsked about the source of funds, yes",
+        "Customer id | 81 | Account type | Private\nCity | Oslo | Verified | Yes",
+        "Notes | Private\nCity | Oslo\nVerified | Yes",
+    ],
+)
+def test_form_with_the_value_private_is_no_table_with_a_flag(tmp_path, text):
+    assert read_file(tmp_path, ".txt", text) == (text, "")

@@ -11,7 +11,7 @@ from tenbridge.loading.dates import parse_date
 from tenbridge.loading.embedded_flags import has_private_row
 from tenbridge.loading.flag_columns import MisplacedFlagFinder
 from tenbridge.loading.identifiers import check_cell, read_case_id, read_row_id
-from tenbridge.loading.options import HiddenContent, LoadOptions, normalize_name
+from tenbridge.loading.options import LoadOptions, normalize_name
 from tenbridge.loading.rows import MalformedInputError, Row
 from tenbridge.loading.values import (
     BOOLEANS,
@@ -93,16 +93,12 @@ class RowMapper:
         return mapped_row
 
     def _check_embedded_flags(self, mapped_row: MappedRow) -> None:
-        options = self._options
-        is_private = options.default_flag if mapped_row.private is None else mapped_row.private
-        if (
-            not is_private
-            and options.hidden_content != HiddenContent.LOAD
-            and has_private_row(mapped_row.text)
-        ):
+        default_flag = self._options.default_flag
+        is_private = default_flag if mapped_row.private is None else mapped_row.private
+        if not is_private and default_flag is not False and has_private_row(mapped_row.text):
             raise ValueError(
                 "the file holds a table with a private row, and would be shared as one text; load that table "
-                "as a table, make the file private, or pass --hidden-content load to share it"
+                "as a table, make the file private, or pass --default-flag false to share it"
             )
 
     def _read_text(self, values: dict[str, Any]) -> str:
