@@ -38,10 +38,22 @@ A tester broke the first rule, "it fails under the policy of its time, and its p
 
 `tests/watches/test_history.py` and two tests of `test_watches.py` have these cases. The same tester showed that a poller kept its role if the other gateways had met an earlier outage of that bank. A bank's answer now clears that memory.
 
+## Runs
+
+| Run | Watches | Events (required) | Wrong |
+|---|---:|---:|---|
+| `--watches --erasures --skewed-clocks --seed 11 --duration 120 --sites 3`, under the first rule | 119 | 8,943 (6,266) | None |
+| The same with `--seed 12 --duration 240 --spares 2 --audit` and 94 resizes, under the second rule | 226 | 29,360 (21,354) | None |
+| A tester's load of 500 s with kills, pauses, partitions, policy changes and clock steps, under the first rule | 172 | 1,108 | 3, probably from an erasure that a clock step started |
+| The same without such steps | 168 | 1,095 | None |
+| The same from 0.2.0, with 29 upgrades and downgrades, and the finalisation | 155 | 1,015 | None |
+
+The checkers of documents, searches and training need the usual workload, so a watch run has eight of the fault check's checkers.
+
 ## What remains
 
 - **An erasure before the next poll** removes the evidence. No fix is possible for an erasure with a receipt or a deadline: a history in which the middle version matched, and one in which it did not, must leave the same bytes,
   or the erased text could be tested by guessing. The bank cannot evaluate the watches earlier, because it may not have received them. The same holds once a version has expired, after 131,072 further rows of its shard.
-- The erasure after a replica's move could spare young versions. That was not tried.
+- An erasure that nobody has requested, also one that a move or a clock step starts, could spare young versions. That was not tried: a pass's mark says that all rows up to it are erased, and the deadline relies on that.
 - An old match that a policy hides when a late baseline is taken gives one event when it is revealed.
 - A bank that joins later gives no event for the documents that it had before a watch's creation. A fix needs each watch's members in the log, and a limit for the events of a broad watch. It was not tried.
