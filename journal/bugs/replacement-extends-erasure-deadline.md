@@ -9,6 +9,8 @@ due only after a snapshot, although a replayed log brings the same text.
 
 **Fix.** Every replica that starts empty is checked once it has caught up. If its shard has ever removed a row, a pass starts. The pending check survives a restart.
 
+Status also omitted the problems of a node that serves no shard, such as a learner's overdue erasure. It now lists them.
+
 **Rejected.** Taking the peers' schedule needs a new message, and the peer that sent the rows. A pass after every empty start would also run at each new site.
 
 **Cost.** A replaced node compacts its databases and rebuilds its segments at low priority soon after its start, instead of up to 12 hours later. It was not timed.

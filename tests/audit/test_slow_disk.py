@@ -17,7 +17,7 @@ from tests.process.support import Gateway, apply_patches, create_cluster, get_da
 from tests.support import wait_until
 
 GATEWAY, OWNER_NODE = "site-00-gateway-0", "site-01-node-0"
-REQUEST_COUNT = 5
+REQUEST_COUNT = 20
 
 
 @pytest.fixture(scope="module")
@@ -99,7 +99,7 @@ def test_status_names_a_stalled_disk(cluster, gateway, name):
     # The stall of an earlier test is reported for some seconds after its end.
     wait_until(lambda: get_status()["healthy"])
     with stall_audit_disk(cluster, name):
-        wait_until(has_problem, 25)
+        wait_until(has_problem, 15)
         assert not get_status()["healthy"]
     wait_until(lambda: get_status()["healthy"])
 

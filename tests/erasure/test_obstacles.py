@@ -246,3 +246,14 @@ def test_round_of_a_killed_coordinator_leaves_no_sample(start_cluster):
     loader.delete_document("a")
     cluster.create_client(SITE, "admin").erase_deleted_documents(timeout_s=60)
     assert find_files(cluster, text) == []
+
+
+def test_status_names_the_overdue_erasure_of_a_node_that_serves_no_shard(start_cluster):
+    cluster = start_cluster(
+        settings=SETTINGS | {"erasure_deadline_s": 4}, sites=1, shards=1, spares_per_site=1
+    )
+    spare, loader = f"{SITE}-node-3", cluster.create_client(SITE, "loader")
+    Path(get_data_directory(cluster, spare), "training/round-1").mkdir(parents=True)
+    cluster.wait_until(
+        lambda: any(f"{spare}: erasure is overdue" in each for each in loader.get_status().problems), 40
+    )

@@ -105,6 +105,13 @@ class StatusService:
         return replace(
             status,
             nodes=nodes,
+            problems=status.problems
+            + [
+                f"{node.name}: {problem}"
+                for node in nodes
+                if node.name not in served_shards
+                for problem in node.problems
+            ],
             placement=describe_placement(placement, placement_reports, is_closed, time.time()),
         )
 
