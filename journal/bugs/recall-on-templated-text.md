@@ -61,7 +61,20 @@ An independent test of that fix found three corpora on which the new groups were
 | Letters in Han characters | Excerpts were cut at spaces | They are cut at the encoder's tokens. A template needs eight equal words; with five, this corpus had 0.958. | 0.62 | 0.989 |
 | Letters among five times as many notes | A group's mean hid them | Documents that are mostly template are their own kind, and a large segment samples up to 4,096 texts | 0.88 to 0.92 | 0.989, 0.977 |
 
-A kind with fewer than 16 sampled documents, about 0.4% of a large segment, still gets no group. A small segment has groups of 32, so that a slow encoder does not delay its build much.
+A small segment has groups of 32, so that a slow encoder does not delay its build much.
+
+## Result
+
+At d1657860, 13 kinds of dense query ran on 18 corpora of 250,000 letters, 150 queries each. Ten had new random layouts, and eight were earlier ones, most of them chosen for their low recall.
+The lowest mean was 0.971, against 0.66 with 0.2.0. At 5c0e1317, the segments of 0.2.0 had at least 0.953 on 28 corpora before their rebuild. The reported scripts give 0.996 or more in each of three builds.
+Transformer encoders were not measured.
+
+## Open
+
+With 600 or 3,000 English letters among 300,000 case notes, under the notes' model, a letter's remark has a dense recall of 0.88 or 0.84. Among synthetic documents it has 0.96 and 0.99.
+The notes are templated too, so they dilute the group, and a kind with under 16 sampled documents has none. The doubling sees no late hit, because it finds none of these.
+Such a row can be in any list, and nothing in the query's scores shows that it exists. Finer kinds only move the limit, and a full scan for every off-topic query would end it at several times the cost. Neither was built.
+The expected failure is `test_dense_search_finds_the_remarks_of_a_rare_template` in `tests/known_issues/test_searches.py`.
 
 ## Cost
 
@@ -80,6 +93,15 @@ Mean CPU ms of 0.2.0, of 5c0e1317, and of that commit on the segments of 0.2.0. 
 | Dense, short | 0.55, 0.69, 1.56 | 6.44, 6.48, 28.6 | 1.74, 2.23, 5.23 | 3.14, 4.15, 4.96 |
 | Dense, paragraph | 0.43, 0.53, 1.14 | 5.33, 5.75, 23.6 | 1.64, 2.41, 3.11 | 4.25, 5.60, 5.89 |
 | Build, µs per row | 80, 96 | 83, 93 | 80, 94 | 123, 138 |
+
+The later groups were timed only at 1M documents, on a busy machine. These are the costs of three builds relative to 0.2.0, with one build before those groups in brackets.
+
+| | Text | Notes |
+|---|---|---|
+| Hybrid, the mix | 1.36, 1.29, 1.31 (1.14) | 1.13, 1.04, 1.09 (1.06) |
+| Long, k=100 | 2.11, 1.95, 1.97 (1.44) | 1.07, 1.06, 1.05 (1.11) |
+| Identifier | | 1.61, 1.13, 1.41 (0.97) |
+| Dense, short | 1.22, 1.07, 1.03 (1.11) | 1.43, 1.28, 1.32 (1.16) |
 
 Where templates hide remarks, an off-topic vector search reads most of the postings: up to four times the former cost at 250,000 letters. Hybrid searches pay that too, although their terms would find such hits.
 A second effort for them would save it. On real text, long hybrid queries now complete their vector search more often, which raises the mix's p99.

@@ -2,10 +2,12 @@
 
 import random
 
+import numpy as np
 import pytest
 
 from tenbridge.node.state.backlog import MAX_BUSY_BACKLOG_BYTES
 from tenbridge.terms.names import encode_names, match_names
+from tests.index.support import IndexedShards, create_vectors, normalize_rows
 from tests.known_issues.support import KnownIssueError, detect_known_issue
 from tests.terms.support import TermShard
 from tests.terms.test_readings import MISS, classify_term
@@ -60,3 +62,17 @@ def test_account_inside_a_longer_number_is_a_hit_or_a_possible_match(term, text)
 )
 def test_name_matches_its_nickname_initial_or_transliteration(name, text):
     assert match_names(text, encode_names([name]))[0]
+
+
+@pytest.mark.xfail(reason="calibration sees too few such rows", raises=KnownIssueError, strict=True)
+def test_dense_search_finds_the_remarks_of_a_rare_template(tmp_path):
+    """In 1% of the rows, a topic decides the lists, and five rows share each remark."""
+    remarks = normalize_rows(np.random.default_rng(3).standard_normal((60, 128)))
+    letters = normalize_rows(create_vectors(300, 128, 4, noise=0.2) + 0.5 * np.repeat(remarks, 5, axis=0))
+    node = IndexedShards(tmp_path, 128)
+    node.add_vectors(np.concatenate([create_vectors(30_000, 128, 2, noise=0.5), letters]))
+    node.run_jobs(create_vectors(512, 128, 1))
+    assert node.uses_segments()
+    recall = node.measure_recall(remarks)
+    with detect_known_issue():
+        assert recall >= 0.95, recall

@@ -1,6 +1,7 @@
 """The vocabulary of a large consortium, which keeps the words of one or two sites out of models."""
 
 import asyncio
+import dataclasses
 import random
 import string
 import zlib
@@ -147,9 +148,6 @@ async def test_model_depends_on_a_name_only_if_three_sites_hold_it(
         load_common_samples(consortium)
         for node in consortium.list_nodes():
             node.run_isolated = node.run
-        # The average length counts every word, so each holder first has a name of its own.
-        for index, name in enumerate([" Lopez", " Nakamura", " Schmidt"][:holder_count]):
-            consortium.nodes[index][0].sample = create_common_sample(index, name)
         without_name = load_candidate(consortium, await consortium.run_round(1))
         for index in range(holder_count):
             consortium.nodes[index][0].sample = create_common_sample(index, " Okonkwo")
@@ -161,6 +159,13 @@ async def test_model_depends_on_a_name_only_if_three_sites_hold_it(
 
     is_published = holder_count == 3
     assert np.array_equal(model.lexical.idf_codes, without_name.lexical.idf_codes) != is_published
+    # The average length counts every word, but depends on no spelling.
+    assert model.lexical.average_length == pytest.approx(
+        without_name.lexical.average_length + holder_count / SITE_COUNT
+    )
+    without_name.lexical = dataclasses.replace(
+        without_name.lexical, average_length=model.lexical.average_length
+    )
     base_parameters = consortium.base.get_parameters()
     assert (model.serialize(base_parameters) == without_name.serialize(base_parameters)) != is_published
     changed_rows = (model.get_parameters() != base_parameters).reshape(-1, DIMENSION).any(axis=1)
