@@ -73,7 +73,8 @@ Transformer encoders were not measured.
 
 With 600 or 3,000 English letters among 300,000 case notes, under the notes' model, a letter's remark has a dense recall of 0.88 or 0.84. Among synthetic documents it has 0.96 and 0.99.
 The notes are templated too, so they dilute the group, and a kind with under 16 sampled documents has none. The doubling sees no late hit, because it finds none of these.
-Such a row can be in any list, and nothing in the query's scores shows that it exists. Finer kinds only move the limit, and a full scan for every off-topic query would end it at several times the cost. Neither was built.
+Such a row can be in any list, and nothing in the query's scores shows that it exists. A further kind for templated documents with a long free passage changed nothing (0.88 and 0.83).
+A full scan for every off-topic query would end it at several times the cost, and was not built.
 The expected failure is `test_dense_search_finds_the_remarks_of_a_rare_template` in `tests/known_issues/test_searches.py`.
 
 ## Cost
