@@ -58,7 +58,7 @@ The copy changes no document, so none of the six losses above can recur. Its wor
 | Derive the history from dead rows | An erasure removes their ids |
 | Make revived documents private by itself | It would hide the first half of a lost replacement, and deleted texts would still be served within the bank |
 
-Testers and a second reading found five gaps in the first version:
+Testers and a second reading found six gaps in the first version:
 
 | Gap | Fix |
 |---|---|
@@ -66,6 +66,7 @@ Testers and a second reading found five gaps in the first version:
 | Only the reopening gateway was asked, although it may have been emptied | The leader of shard 0 collects a report from every running gateway |
 | A private put or case deletion after `accept-loss` found no row, and was not recorded, so a later discard undid it | Every private put is recorded. A shard that has lost data also records the hashes of deleted cases, with up to 2,048 exceptions. |
 | A repeated put without a flag inherited the backup's, and passed for the client's choice | After a loss, a shard notes the row of each put with `private` false, in 29 bytes per id. Only such a put or a delete settles a lost flag, or under `default_private` a lost delete. |
+| A record that a put had shortened was listed as deleted, which invited its deletion | It has the kind `shortened`, and the message says that a deleted record may have been saved again |
 | A site that imported a backup of younger hosts had lower terms, so that backup seemed to hold its later deletes | Such a removal names the backup's generation, and is not compared with it |
 
 **Revocations** are final, so they are repeated without asking: the gateway's copy of the policy now holds them. That needs no feature level. The copy already kept later restrictions of the policy.

@@ -93,8 +93,11 @@ def test_site_reopens_only_after_the_lost_removals_are_repeated(cluster, tmp_pat
             admin.restore_backup(tmp_path / "newer")
             loader.delete_document("kept")
         admin.restore_backup(path, discard_shards=[0, 1])
-    deleted_ids = ["deleted", "replaced", "member", "shortened", *(["kept"] if loss == "discard" else [])]
-    assert list_revived_items(admin) == dict.fromkeys(deleted_ids, "deleted") | {"hidden": "private"}
+    deleted_ids = ["deleted", "replaced", "member", *(["kept"] if loss == "discard" else [])]
+    assert list_revived_items(admin) == dict.fromkeys(deleted_ids, "deleted") | {
+        "hidden": "private",
+        "shortened": "shortened",
+    }
     repeat_writes()
     loader.put_document("kept", "new")
     admin.change_policy(reopen=True)

@@ -80,11 +80,14 @@ class RevivalRequest(Struct, frozen=True):
 
 
 class RevivedItem(Struct, frozen=True):
-    """`id` is that of a record, or for the `kind` withdrawn, of an access request."""
+    """`id` is that of a record, or for the `kind` withdrawn, of an access request.
+
+    A shortened record has chunks that a put removed. Nobody has deleted it.
+    """
 
     since_level = REMOVALS_LEVEL
 
-    kind: RemovalKind
+    kind: RemovalKind | Literal["shortened"]
     id: str
 
 

@@ -177,8 +177,9 @@ class AdminRoutes:
             first_item = report.items[0]
             raise ConflictError(
                 f"the loss of data has undone {report.item_count} deletes, private flags or withdrawals, "
-                f"such as kind={first_item.kind} id={first_item.id!r}. Repeat them or save those records "
-                "again, after `tenbridge backup restore` or `backup accept-loss`; or pass --accept-revived",
+                f"such as kind={first_item.kind} id={first_item.id!r}. After `tenbridge backup restore` or "
+                "`backup accept-loss`, give each record its present state in your source: it may have been "
+                "saved again later, and a shortened one needs a put. Or pass --accept-revived",
                 revived_count=report.item_count,
                 revived=msgspec.to_builtins(report.items),
             )

@@ -134,12 +134,16 @@ def _create_report(view: _ShardView, removals: list[Removal]) -> RevivalReport:
             if removal.kind == "withdrawn":
                 revived_id = None if _is_logged(view, removal) else approved_ids.get(digest)
             elif (found_row := rows.get(digest)) is not None and _lacks_removal(view, found_row, removal):
-                revived_id = get_record_id(view.rows.get_id(found_row).decode())
+                revived_id = view.rows.get_id(found_row).decode()
             else:
                 revived_id = None
-            if revived_id is not None:
-                items[revived_id] = RevivedItem(removal.kind, revived_id)
-                positions[removal.term, removal.log_index] = None
+            if revived_id is None:
+                continue
+            positions[removal.term, removal.log_index] = None
+            if (record_id := get_record_id(revived_id)) == revived_id:
+                items[record_id] = RevivedItem(removal.kind, record_id)
+            else:
+                items.setdefault(record_id, RevivedItem("shortened", record_id))
     return RevivalReport(len(items), list(items.values())[:MAX_REVIVED_ITEMS], list(positions))
 
 
