@@ -229,6 +229,7 @@ One file per bug, with its cause, fix and test.
 - [After a change of members during a build, one dead bank stopped every search](member-swap-needs-every-site.md)
 - [A missing notice, and a rounded minimum coverage](merged-answer.md)
 - [A changed `min_coverage` was ignored while a bank had not joined](min-coverage-while-joining.md)
+- [A model download filled a node's disk](model-download-fills-disk.md)
 - [A private row was shared when its derived id changed](moved-private-row.md)
 - [A moved row keeps a shared chunk](moved-row-keeps-shared-chunk.md)
 - [A leader without room for a term segment blocked all puts](nearly-full-leader.md)
@@ -418,6 +419,7 @@ One file per bug, with its cause, fix and test.
 - [A shard without a majority delayed the erasure of other shards' training pairs](unavailable-shard-delays-pair-erasure.md)
 - [Loading an unchanged export again deleted training pairs](unchanged-reload-removes-pairs.md)
 - [Documents of 0.1.0 were taken for chunks on a guess](unmarked-chunks.md)
+- [One unreadable sector in a shard log kept a node from starting](unreadable-log-sector-stops-node.md)
 - [A gateway that could not read `send_terms` ranked densely](unreadable-policy-ranks-densely.md)
 - [After some losses, a restore left a private document shared](unrecorded-loss-shares-private-document.md)
 - [An unrelated `*.sst` file blocked every erasure](unrelated-table-file-blocks-erasure.md)

@@ -37,4 +37,6 @@ MAX_ENTRY_BYTES = 1024 * 1024
 MAX_RESPONSE_HEADER_BYTES = 256 * 1024
 MAX_FRAME_BYTES = 64 * 1024 * 1024
 TRANSFER_CHUNK_BYTES = 256 * 1024
+# A build never takes the last of the disk from the log and the document store.
+RESERVED_DISK_BYTES = 256 * 1024 * 1024
 MAX_LEXICAL_WEIGHT = 32

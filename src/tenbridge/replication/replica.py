@@ -96,7 +96,7 @@ class Replica:
         segments = SegmentedLog(
             directory / _LOG_DIRECTORY, limits.segment_bytes, is_only_copy=len(members) == 1
         )
-        stored = segments.load()
+        stored = segments.load(skips_read_errors=len(members) > 1)
         applied = Position(state_machine.applied_term, state_machine.applied_index)
         if len(members) == 1:
             _require_all_entries(stored, applied.log_index, directory)

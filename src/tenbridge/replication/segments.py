@@ -10,6 +10,7 @@ never ahead of an intact log. A shard's only replica fsyncs it too. Any other ma
 after a power loss, and then recovers like an old disk.
 """
 
+import errno
 import logging
 import os
 import struct
@@ -94,14 +95,18 @@ class SegmentedLog:
                     if record.log_index != _TERM_RECORD_INDEX and record.payload:
                         yield record.payload
 
-    def load(self) -> StoredLog:
-        """Replay the segments, ignoring the rest of each after its first invalid record."""
+    def load(self, *, skips_read_errors: bool = False) -> StoredLog:
+        """Replay the segments, ignoring the rest of each after its first invalid record.
+
+        With `skips_read_errors`, a record whose read fails with EIO is invalid too. That error may be
+        transient, so only a log with other replicas may skip it.
+        """
         self._directory.mkdir(parents=True, exist_ok=True)
         remove_temporary_files(self._directory)
         self._segment_numbers = self._list_segment_numbers()
         stored = StoredLog()
         for segment_number in self._segment_numbers:
-            for location, record in self._scan_segment(segment_number):
+            for location, record in self._scan_segment(segment_number, skips_read_errors):
                 stored.term = max(stored.term, record.term)
                 if record.log_index == _TERM_RECORD_INDEX:
                     stored.compacted_index = max(stored.compacted_index, int.from_bytes(record.payload))
@@ -140,7 +145,9 @@ class SegmentedLog:
             sync_path(self._directory.parent)
         self._synced_position = position
 
-    def _scan_segment(self, segment_number: int) -> Iterator[tuple[int, _Record]]:
+    def _scan_segment(
+        self, segment_number: int, skips_read_errors: bool = False
+    ) -> Iterator[tuple[int, _Record]]:
         path = self._get_path(segment_number)
         # After a process crash the content may be in the page cache only.
         sync_path(path)
@@ -149,9 +156,13 @@ class SegmentedLog:
         with path.open("rb") as file:
             # After a failed fsync Linux keeps serving pages that never reached the disk.
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
-            while (record := _read_record(file, file_size)) is not None:
-                yield segment_number << _OFFSET_BITS | offset, record
-                offset = file.tell()
+            try:
+                while (record := _read_record(file, file_size)) is not None:
+                    yield segment_number << _OFFSET_BITS | offset, record
+                    offset = file.tell()
+            except OSError as error:
+                if not skips_read_errors or error.errno != errno.EIO:
+                    raise OSError(error.errno, error.strerror, str(path)) from error
         if offset < file_size:
             logger.warning("log segment %s is invalid from offset=%d of %d bytes", path, offset, file_size)
 

@@ -7,6 +7,7 @@ import logging
 import math
 import random
 import re
+import shutil
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Sequence
 from pathlib import Path
@@ -27,7 +28,7 @@ from tenbridge.files import (
     write_atomically,
     write_incrementally,
 )
-from tenbridge.limits import TRANSFER_CHUNK_BYTES
+from tenbridge.limits import RESERVED_DISK_BYTES, TRANSFER_CHUNK_BYTES
 from tenbridge.protocol.method import Identity, Method
 from tenbridge.protocol.versions import READ_MEMBER_MODEL, ModelChunk, ReadModelRequest
 from tenbridge.transport.network import Network, Peer
@@ -179,7 +180,7 @@ class ModelStore:
         try:
             temporary_path.touch(0o600, exist_ok=False)
             pending_chunks: list[bytes] = []
-            async for chunk in _download_chunks(sha256, source, self._pacer):
+            async for chunk in _download_chunks(sha256, source, self._directory, self._pacer):
                 pending_chunks.append(chunk)
                 if len(pending_chunks) == CHUNKS_PER_WRITE:
                     await asyncio.to_thread(append_chunks, pending_chunks)
@@ -203,12 +204,22 @@ def _check_digest(sha256: str, expected_sha256: str | None) -> None:
         raise CorruptionError(f"weights have sha256={sha256}, expected {expected_sha256}")
 
 
-async def _download_chunks(sha256: str, source: ModelSource, pacer: TaskPacer | None) -> AsyncIterator[bytes]:
+def _check_disk_space(directory: Path, total_bytes: int) -> None:
+    """A small model may use part of the reserve, because a process cannot serve without its weights."""
+    required_bytes = total_bytes + min(total_bytes, RESERVED_DISK_BYTES)
+    if (free_bytes := shutil.disk_usage(directory).free) < required_bytes:
+        raise OSError(errno.ENOSPC, f"the weights need {required_bytes} bytes of disk; {free_bytes} are free")
+
+
+async def _download_chunks(
+    sha256: str, source: ModelSource, directory: Path, pacer: TaskPacer | None
+) -> AsyncIterator[bytes]:
     """One chunk is in flight, because several would pass through each end's event loop in one turn."""
     peer, method = source
     first = await peer.call(method, ReadModelRequest(sha256, 0), FIRST_CHUNK_TIMEOUT_S)
     if first.total_bytes > MAX_MODEL_BYTES:
         raise CorruptionError(f"total_bytes={first.total_bytes} exceeds the limit of {MAX_MODEL_BYTES}")
+    _check_disk_space(directory, first.total_bytes)
     yield first.content
     for offset in range(TRANSFER_CHUNK_BYTES, first.total_bytes, TRANSFER_CHUNK_BYTES):
         if pacer is not None:

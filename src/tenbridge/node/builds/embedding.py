@@ -17,6 +17,7 @@ from tenbridge.encoder.model_file import map_model_file
 from tenbridge.errors import UnavailableError, VersionNotReadyError
 from tenbridge.index.bitmaps import get_bits
 from tenbridge.index.version_index import VersionIndex
+from tenbridge.limits import RESERVED_DISK_BYTES
 from tenbridge.node.builds.features import RowFeatures
 from tenbridge.node.state.models import NodeModels
 from tenbridge.node.state.shards import LocalShards, ShardReplica
@@ -36,8 +37,6 @@ ROWS_PER_READ = 128
 MAX_THROTTLED_JOB_S = 0.15
 # Further jobs are read and transferred while the worker's threads are busy.
 JOBS_IN_FLIGHT = EMBED_JOB_THREAD_COUNT + 2
-# A build never takes the last of the disk from the log and the document store.
-RESERVED_DISK_BYTES = 256 * 1024 * 1024
 
 
 def _read_configuration(model_path: Path) -> dict[str, str]:
