@@ -105,6 +105,7 @@ The causes of fixed bugs are in [`bugs/`](bugs/README.md).
 - [Restarts at two thirds of capacity](restarts-under-load.md)
 - [A restore never merges histories](restore-without-merging.md)
 - [Which former cases did the rewritten tests drop?](review-of-changed-tests.md)
+- [Review of the tests that changed for 0.3.0](review-of-tests-after-0.2.0.md)
 - [Two simulations of the rollout](rollout-simulation.md)
 - [What a round costs the serving processes](round-cost.md)
 - [Replacing a row with all of its chunks](row-replacement.md)
