@@ -28,8 +28,10 @@ and one false result: a 0.5-point `l` that was drawn in the next pixel. The marg
 | CSS shorthands, specificity, `@media screen` and off-screen text were misread | Only simple rules were read | `extraction/css.py` reads them |
 | An attached table, or a workbook as text, shared its private rows | Nothing looked for a flag in a text | The file is rejected (`loading/embedded_flags.py`) |
 
-A reviewer then found that this rejected a form with `Account type | Private` above `Verified | Yes`. The header must now also name an id or a text, and the column ends at any other word.
-The override is `--default-flag false`, because `--hidden-content load` would also share other files' hidden text.
+A reviewer then found that this rejected a form with `Account type | Private` above `Verified | Yes`. Requiring an id or text column, and ending the column at any other word, then shared a table with a `NULL` flag or other column names again.
+Now `true` always counts, and `yes` or `1` below a line that looks like an export's header. A table of `Yes` and `No` with tabs or cells and only plain-word names is still taken for a form.
+The override is `--default-flag false`, with a warning, because `--hidden-content load` would also share other files' hidden text. The reviewer's script ignores that warning, so its case with that option still fails.
+Styles for print, dark mode or a phone also hid visible text; media queries are now evaluated for a desktop screen.
 
 **Rejected.**
 

@@ -143,3 +143,17 @@ def test_plain_alternative_does_not_share_what_the_html_hides(tmp_path):
 def test_invitation_is_unfolded(tmp_path):
     text, _ = read_body(tmp_path, "text/calendar", b"SUMMARY:Ilona Va\r\n rga\\, Oslo\\nMarch")
     assert text.endswith("SUMMARY:Ilona Varga, Oslo\nMarch")
+
+
+@pytest.mark.parametrize(
+    "style",
+    [
+        '<style media="print">p {display:none}</style>',
+        '<style media="(prefers-color-scheme: dark)">p {color:white}</style>',
+        '<style media="screen and (max-width: 480px)">p {display:none}</style>',
+        "<style>p {display:none} @media only screen and (min-width:600px) {p {display:block}}</style>",
+        "<style>@media not screen {p {display:none}} @supports (a:b) {p {display:none}}</style>",
+    ],
+)
+def test_style_of_another_device_hides_nothing(tmp_path, style):
+    assert read_body(tmp_path, "text/html", f"{style}<p>Shown".encode()) == ("Shown", "")

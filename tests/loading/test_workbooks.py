@@ -271,8 +271,24 @@ def test_text_with_a_private_row_is_rejected(tmp_path, suffix, flag):
     }[suffix]
     text, _ = read_file(tmp_path, suffix, content, workbooks_as_text=True)
     assert text.startswith("rejected: the file holds a table") == (flag == "true")
-    for options in ({"default_flag": True}, {"default_flag": False}):
-        assert flag in read_file(tmp_path, suffix, content, workbooks_as_text=True, **options)[0]
+    for default_flag in (True, False):
+        text, warnings = read_file(
+            tmp_path, suffix, content, workbooks_as_text=True, default_flag=default_flag
+        )
+        assert flag in text and ("private row" in warnings) == (flag == "true" and not default_flag)
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "id,text,private\na,x,NULL\nb,y,maybe\nc,z,yes",
+        "Case,Summary,Private\na,x,no\nb,y,yes",
+        "case_no | summary | private\nb | y | 1",
+        "Case\tSummary\tPrivate\na\tx\tunknown\nb\ty\tTRUE",
+    ],
+)
+def test_private_row_is_recognised_under_any_header(tmp_path, text):
+    assert read_file(tmp_path, ".txt", text)[0].startswith("rejected: the file holds a table")
 
 
 @pytest.mark.parametrize(

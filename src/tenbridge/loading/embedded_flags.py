@@ -1,15 +1,18 @@
 """Recognises a table with private rows in a text file, which is shared as a whole.
 
-This is a heuristic, so its only effect is the rejection of that file.
+This is a heuristic, so its only effect is a rejection or a warning.
 """
 
 import csv
 import io
 import re
+from collections.abc import Callable
 from contextlib import suppress
 
 from tenbridge.loading.flag_columns import is_flag_name
 from tenbridge.loading.headers import DELIMITERS
+from tenbridge.loading.options import LoadOptions
+from tenbridge.loading.rows import Row
 from tenbridge.loading.values import BOOLEANS
 
 _JSON_FLAG = re.compile(r'"(?:is_?)?private"\s*:\s*"?(?:true|yes|1)\b')
@@ -17,48 +20,68 @@ _JSON_FLAG = re.compile(r'"(?:is_?)?private"\s*:\s*"?(?:true|yes|1)\b')
 _RECORD_COLUMN = re.compile(
     r"(?:\w+[ _-])?(?:id|key|text|notes?|narrative|comments?|description|body|content)"
 )
+_EMPTY_CELLS = ("", "null", "none", "nan", "n/a", "-", "---")
 _MAX_HEADER_LENGTH = 10_000
 # Each costs a pass over the text.
 _MAX_FLAG_COLUMNS = 16
 
 
-def has_private_row(text: str) -> bool:
+def check_embedded_flags(row: Row, options: LoadOptions, on_warning: Callable[[str], None]) -> None:
+    """Set the `defect` of a text file's row, unless it is private or `options.default_flag` shares it."""
+    is_private = BOOLEANS.get(str(row.values.get(options.private_name)).lower(), options.default_flag)
+    if is_private or not _has_private_row(row.values["text"]):
+        return
+    cause = "the file holds a table with a private row"
+    if options.default_flag is False:
+        on_warning(f"{row.file}: {cause}, which is shared unless the stored file is private")
+    else:
+        row.defect = (
+            f"{cause}, and would be shared as one text; load that table as a table, make the file private, "
+            "or pass --default-flag false to share it"
+        )
+
+
+def _has_private_row(text: str) -> bool:
     if "privat" not in (text := text.lower()):
         return False
     if _JSON_FLAG.search(text):
         return True
     offset = 0
-    offsets_by_column: dict[tuple[str, int, int], int] = {}
+    offsets_by_column: dict[tuple[str, int, int, bool], int] = {}
     for line in io.StringIO(text):
         offset += len(line)
         for delimiter in DELIMITERS if "privat" in line and len(line) <= _MAX_HEADER_LENGTH else ():
             names = [each.strip(' "\r\n\ufeff') for each in line.split(delimiter)]
-            if any(map(_RECORD_COLUMN.fullmatch, names)) and not any(each[:1].isdigit() for each in names):
-                for index, name in enumerate(names):
-                    if "privat" in name and is_flag_name(name):
-                        offsets_by_column.setdefault((delimiter, index, len(names)), offset)
+            for index, name in enumerate(names if len(names) > 1 else ()):
+                if "privat" in name and is_flag_name(name):
+                    column = delimiter, index, len(names), _is_header(line, delimiter, names)
+                    offsets_by_column.setdefault(column, offset)
     columns = list(offsets_by_column.items())[:_MAX_FLAG_COLUMNS]
     return any(_has_true_cell(text[offset:], *column) for column, offset in columns)
 
 
-def _has_true_cell(text: str, delimiter: str, index: int, width: int) -> bool:
-    """Any other word ends the column. A workbook's text omits empty cells, which moves a flag to the left."""
+def _is_header(line: str, delimiter: str, names: list[str]) -> bool:
+    """Unlike a form or prose, an export names its id or text, has names like `case_no`, or is plain CSV."""
+    if any(each[:1].isdigit() for each in names):
+        return False
+    is_csv = delimiter in ",;" and f"{delimiter} " not in line
+    return is_csv or any("_" in each or _RECORD_COLUMN.fullmatch(each) for each in names)
+
+
+def _has_true_cell(text: str, delimiter: str, index: int, width: int, is_header: bool) -> bool:
+    """A form says `Yes` or `1` too, so without `is_header` only `true` counts."""
     is_cell_text = delimiter == "|"
+    lines = io.StringIO(text, newline="")
     with suppress(csv.Error):
         for cells in csv.reader(
-            io.StringIO(text, newline=""),
-            delimiter=delimiter,
-            quoting=csv.QUOTE_NONE if is_cell_text else csv.QUOTE_MINIMAL,
+            lines, delimiter=delimiter, quoting=csv.QUOTE_NONE if is_cell_text else csv.QUOTE_MINIMAL
         ):
-            if len(cells) == width and (flag := cells[index].strip(" -:")):
-                if BOOLEANS.get(flag):
-                    return True
-                if flag not in BOOLEANS:
-                    return False
-            if (
-                is_cell_text
-                and len(cells) < width
-                and any(BOOLEANS.get(each.strip()) for each in cells[1 : index + 1])
-            ):
+            # The text of a workbook omits empty cells, which moves a flag to the left.
+            start = index if len(cells) == width else 1 if is_cell_text and len(cells) < width else index + 1
+            flags = [each.strip() for each in cells[start : index + 1]]
+            if "true" in flags or (is_header and any(map(BOOLEANS.get, flags))):
                 return True
+            # Two columns with another value are the labels and values of a form.
+            if width == 2 and not all(each in BOOLEANS or each in _EMPTY_CELLS for each in flags):
+                is_header = False
     return False

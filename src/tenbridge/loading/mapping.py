@@ -8,7 +8,6 @@ from typing import Any, TypeVar
 from msgspec import Struct
 
 from tenbridge.loading.dates import parse_date
-from tenbridge.loading.embedded_flags import has_private_row
 from tenbridge.loading.flag_columns import MisplacedFlagFinder
 from tenbridge.loading.identifiers import check_cell, read_case_id, read_row_id
 from tenbridge.loading.options import LoadOptions, normalize_name
@@ -81,8 +80,6 @@ class RowMapper:
                 mapped_row.id = _require_value(read_row_id(row, options.id_name), options.id_name)
             if mapped_row.error is None:
                 mapped_row.text = self._read_text(values)
-                if row.is_text_file:
-                    self._check_embedded_flags(mapped_row)
                 if not options.training_pairs:
                     mapped_row.metadata = self._read_metadata(row)
         except (ValueError, TypeError) as error:
@@ -91,15 +88,6 @@ class RowMapper:
                 cause = f"{mapped_row.error}; without its id, this private row may be a version of any row"
                 raise MalformedInputError(row.file, row.line, cause) from error
         return mapped_row
-
-    def _check_embedded_flags(self, mapped_row: MappedRow) -> None:
-        default_flag = self._options.default_flag
-        is_private = default_flag if mapped_row.private is None else mapped_row.private
-        if not is_private and default_flag is not False and has_private_row(mapped_row.text):
-            raise ValueError(
-                "the file holds a table with a private row, and would be shared as one text; load that table "
-                "as a table, make the file private, or pass --default-flag false to share it"
-            )
 
     def _read_text(self, values: dict[str, Any]) -> str:
         names = self._options.text_names

@@ -25,6 +25,7 @@ from tenbridge.loading.directories import (
     read_partitions,
     remove_gzip_suffix,
 )
+from tenbridge.loading.embedded_flags import check_embedded_flags
 from tenbridge.loading.extraction.charsets import find_marked_encoding
 from tenbridge.loading.extraction.process import Extractor
 from tenbridge.loading.identifiers import get_case_value
@@ -94,6 +95,8 @@ class InputReader:
                         if file.partitions.get(self._options.id_name):
                             self._check_partition_id(row, path)
                         _add_partitions(row, file, self._options)
+                    if row.is_text_file and row.defect is None:
+                        check_embedded_flags(row, self._options, self._on_warning)
                     yield row
                 self._finished_bytes += path.stat().st_size if path.is_file() else 0
 

@@ -9,8 +9,10 @@ from selectolax.lexbor import SelectolaxError
 
 _COMMENT = re.compile(r"/\*.*?(?:\*/|\Z)|<!--|-->", re.DOTALL)
 _TOKEN = re.compile(r"([^{}]*)([{}]|\Z)")
-# Any other query depends on the device.
-_SCREEN_QUERY = re.compile(r"@media\s+(only\s+)?(screen|all)", re.IGNORECASE)
+# Media queries are evaluated for a light desktop screen.
+_SCREEN_WIDTH_PX = 1_024
+_WIDTH_CONDITION = re.compile(r"\((min|max)-(?:device-)?width:(\d{1,6})px\)")
+_TRUE_CONDITIONS = ("", "only", "and", "screen", "all", "(prefers-color-scheme:light)")
 _SELECTOR_PART = re.compile(r"(#)[\w-]+|([.:][\w-]+|\[[^]\[]*\])|[\w-]+")
 _ZERO = re.compile(r"(?=\.?0)0*+\.?0*+([a-z]*|%)")
 _OFF_SCREEN = re.compile(r"-\d{3,}.*")
@@ -47,11 +49,13 @@ def match_style_sheets(document: Any) -> dict[int, Declarations]:
     """Return the winning declarations of each element by its `mem_id`."""
     rules: defaultdict[int, Declarations] = defaultdict(dict)
     for sheet in document.css("style"):
+        if not _matches_screen(f"@media {sheet.attributes.get('media') or ''}"):
+            continue
         preludes: list[str] = []
         for text, brace in _TOKEN.findall(_COMMENT.sub("", sheet.text())):
             if brace == "{":
                 preludes.append(text.rpartition(";")[2].strip())
-            elif preludes and (prelude := preludes.pop()) and all(map(_SCREEN_QUERY.fullmatch, preludes)):
+            elif preludes and (prelude := preludes.pop()) and all(map(_matches_screen, preludes)):
                 for selector in prelude.split(","):
                     with suppress(SelectolaxError):
                         declarations = _parse_declarations(text, _compute_specificity(selector))
@@ -95,6 +99,18 @@ def derive_style(style: Style, attributes: dict[str, str | None], properties: di
         is_zero("font-size") or (style.has_zero_size and bool(_RELATIVE_SIZE.fullmatch(size))),
         style.color if color in ("inherit", "auto") else _normalize_color(color),
         style.background if (fill := _normalize_color(background)) in (_TRANSPARENT, "inherit") else fill,
+    )
+
+
+def _matches_screen(prelude: str) -> bool:
+    def is_true(condition: str) -> bool:
+        if match := _WIDTH_CONDITION.fullmatch(condition := condition.replace(" ", "")):
+            return (int(match[2]) <= _SCREEN_WIDTH_PX) == (match[1] == "min")
+        return condition in _TRUE_CONDITIONS
+
+    queries = prelude.lower().removeprefix("@media")
+    return prelude.lower().startswith("@media") and any(
+        all(map(is_true, re.findall(r"\([^()]*\)|[^\s(]+", each))) for each in queries.split(",")
     )
 
 
