@@ -10,7 +10,7 @@ from tenbridge.terms.names import encode_names, match_names
 from tests.index.support import IndexedShards, create_vectors, normalize_rows
 from tests.known_issues.support import KnownIssueError, detect_known_issue
 from tests.terms.support import TermShard
-from tests.terms.test_readings import MISS, classify_term
+from tests.terms.test_readings import HIT, MISS, classify_term
 from tests.training.test_vocabulary import create_random_words
 
 
@@ -47,7 +47,7 @@ def test_name_matches_an_initial_a_nickname_or_another_script(name, text):
     assert match_names(text, encode_names([name]))[0]
 
 
-@pytest.mark.xfail(reason="only suffixes of 8 to 12 digits have keys", raises=AssertionError, strict=True)
+@pytest.mark.xfail(reason="only some suffixes have keys", raises=AssertionError, strict=True)
 @pytest.mark.parametrize(
     ("term", "text"), [("1926819", "6016131926819"), ("12345678901", "30006000011234567890189")]
 )
@@ -76,3 +76,8 @@ def test_dense_search_finds_the_remarks_of_a_rare_template(tmp_path):
     recall = node.measure_recall(remarks)
     with detect_known_issue():
         assert recall >= 0.95, recall
+
+
+@pytest.mark.xfail(reason="a statement line has two numbers in that form", raises=AssertionError, strict=True)
+def test_amount_is_no_hit_in_a_spaced_amount_with_a_decimal_point():
+    assert classify_term("$500", "a transfer of 9 500.00") != HIT

@@ -250,13 +250,12 @@ static bool ends_other_value(const Word *stop) {
     return stop[-1].joint >= DOT_JOINED;
 }
 
-/* "15 500.00" may be one amount or two numbers, so a later group is only a possible match, unless a currency or a date
- * separates it. A first group is no amount by itself if only the other group has a currency, as "750" in "750 120 EUR". */
+/* "15 500.00" may be two numbers, but "1 250 000" and "500 000" are taken for one. A group is no amount by itself if
+ * only the other group has a currency, as "750" in "750 120 EUR". */
 static bool is_separate_amount(const Word *first, const Word *stop) {
     Amount amount;
     bool is_later_group = first->separator == ' ' && read_amount(first - 1, &amount) && !ends_other_value(first);
-    if (is_later_group && !(follows_currency(first - 1) ? precedes_currency(amount.stop - 1) : is_day_after_month(first - 1)))
-        return false;
+    if (is_later_group && follows_currency(first - 1) && !precedes_currency(amount.stop - 1)) return false;
     if (!read_amount(first, &amount)) return stop == first + 1 && !is_identifier_group(first);
     if (amount.integer_stop <= stop) return !amount.is_spaced || !is_later_group;
     return amount.is_spaced && stop == first + 1 && stop->characters[0] != '0' &&
@@ -292,6 +291,16 @@ static bool satisfies_markers(const uint64_t *values, const uint64_t *values_end
            (is_group_range(first, stop) && !(values[1] == WHOLE_AMOUNT && stop->continues_amount));
 }
 
+/* Returns whether the amount of the step `values` is probably the last group of a larger one, as in "9 500" and
+ * "9 500,00". Spaces between thousands seldom go with a decimal point, so "101 750.25" is taken for two numbers. */
+static bool is_probable_last_group(const uint64_t *values, const Word *first) {
+    Amount amount;
+    if ((*values != WHOLE_AMOUNT && *values != SEPARATE_AMOUNT) || first->separator != ' ' || !read_amount(first - 1, &amount))
+        return false;
+    bool has_decimal_point = amount.stop > amount.integer_stop && amount.integer_stop->separator == '.';
+    return !has_decimal_point && !follows_currency(first - 1) && !ends_other_value(first) && !is_day_after_month(first - 1);
+}
+
 static bool contains_value(const uint64_t *first, const uint64_t *stop, uint64_t value) {
     while (first < stop && *first != value) first++;
     return first < stop;
@@ -311,6 +320,8 @@ static bool match_reading(Matcher *matcher, const uint64_t *first, const uint64_
             if (!contains_value(value, step_stop, key.hash)) continue;
             if (step > first_step && matcher->steps[key.start] != step - 1) continue;
             if (!satisfies_markers(value, step_stop, words + key.start, words + key.stop)) continue;
+            /* In a later step, the term itself has the earlier group. A possible reading starts with GROUP_RANGE. */
+            if (step == first_step && is_probable_last_group(value, words + key.start)) continue;
             matcher->steps[key.stop] = step;
             has_match = true;
         }

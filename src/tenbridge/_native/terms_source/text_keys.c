@@ -6,8 +6,9 @@
 #include "keys.h"
 #include "phones.h"
 
-/* An account number of MIN_STANDALONE_DIGITS to MAX_ACCOUNT_DIGITS digits may follow its bank code without a separator. */
-enum { MAX_ACCOUNT_DIGITS = 12, MIN_BANK_CODE_DIGITS = 3, MIN_JOINED_ACCOUNT_DIGITS = 12, MAX_JOINED_ACCOUNT_DIGITS = 24 };
+/* An account number may follow its bank code without a separator. Unrelated numbers, such as cards, often end with the
+ * same eight or nine digits, so those count only after the SORT_CODE_DIGITS of Britain, Ireland and Australia. */
+enum { MIN_ACCOUNT_DIGITS = 10, MAX_ACCOUNT_DIGITS = 12, MIN_BANK_CODE_DIGITS = 3, SORT_CODE_DIGITS = 6, MAX_JOINED_DIGITS = 24 };
 enum { MAX_EXTENSION_DIGITS = 6 };
 
 typedef struct {
@@ -35,10 +36,10 @@ static void emit_padded_number(const Output *output, const uint32_t *digits, siz
 
 /* "60161331926819" may be the account 31926819. The possible keys are those of a padded number. */
 static void emit_joined_accounts(const Output *output, const uint32_t *digits, size_t length, const Word *word) {
-    if (length < MIN_JOINED_ACCOUNT_DIGITS || length > MAX_JOINED_ACCOUNT_DIGITS) return;
+    if (length < MIN_BANK_CODE_DIGITS + MIN_ACCOUNT_DIGITS || length > MAX_JOINED_DIGITS) return;
     Alternatives keys = {0};
     for (size_t count = MIN_STANDALONE_DIGITS; count <= MAX_ACCOUNT_DIGITS && count + MIN_BANK_CODE_DIGITS <= length; count++)
-        add_unpadded_key(digits + length - count, count, &keys);
+        if (count >= MIN_ACCOUNT_DIGITS || count + SORT_CODE_DIGITS == length) add_unpadded_key(digits + length - count, count, &keys);
     emit_keys(output, &keys, word, word + 1);
 }
 
