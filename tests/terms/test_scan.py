@@ -125,6 +125,14 @@ def test_case_with_an_ambiguous_key_is_excluded(tmp_path, case_id):
     ).live_count
 
 
+@pytest.mark.xfail(reason="only consecutive rows are excluded", raises=AssertionError, strict=True)
+def test_record_whose_chunks_an_earlier_restore_has_scattered_is_excluded(tmp_path):
+    shard = TermShard(tmp_path)
+    chunks = [Document(each, "", chunk_count=2) for each in ("long", "other", "long#chunk=2")]
+    shard.put_documents(chunks)
+    assert scan._exclude_record({0: shard.rows}, (0, 0), chunks[0])[0].find_live_rows().tolist() == [1]
+
+
 def test_exclusion_of_a_case_keeps_the_rows_of_all_other_cases(tmp_path):
     values = ["a", "A", " a", ["a"], [["a"]], {"case_id": "a"}, 81, 81.0, "81", "081", [81], True, 1, "-0", 0]
     ambiguous_values = ["2024-01-31", "2024-01-31T00:00Z", "2024-01-31T10:00Z", 1e23, 10**23]
