@@ -32,8 +32,7 @@ typedef struct {
 
 typedef struct {
     uint32_t row;
-    Span text, metadata;
-    bool is_caseless;
+    Span text, metadata, legacy_id;
 } Source;
 
 /* The two keys of a word's hash are adjacent. */
