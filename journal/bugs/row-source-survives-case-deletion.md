@@ -12,5 +12,6 @@
 
 **Test.** `test_source_that_would_exclude_a_record_from_its_case_is_refused` in `tests/records/test_write_outcomes.py`.
 
-**Still open** for records that 0.2.0 has stored. Their term segments lack the key, so a fix must build every bank's term index again, or read every record at a case deletion. Neither was built.
-The expected failure is `test_stored_record_with_the_reserved_source_is_found_by_its_case` in `tests/known_issues/test_storage.py`.
+**Stored records** at first stayed open, because their term segments lack the key. But 0.3.0 rebuilds those segments for other new keys. So the index, case deletions and grouping now ignore
+only a `case_id` that names the record's own row, as every earlier loader wrote it. Until a shard's segments are rebuilt, a deletion still misses such a record. `tests/storage/test_own_cases.py` shows this.
+`test_case_id_of_a_caseless_row_has_no_keys` gave its row an unrelated id, which no loader did, and now gives it the row's.
