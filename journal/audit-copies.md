@@ -50,3 +50,5 @@ which makes that about 6% of a core. That estimate, and 40 sites, were not measu
 **Test.** `tests/audit/test_copies.py`.
 
 A copy holds the ids that its log holds, and erasure leaves both. A scan for erased ids must therefore skip all of the audit directory, not only its own files.
+
+An older reproduction script of erasure now fails, because it excepts only the files directly in `audit/`, and a deleted id is in the copies below it too. It passes when it excepts that whole directory.
