@@ -1,10 +1,12 @@
 """Valid searches that are refused, or that misread a spelling."""
 
 import random
+from itertools import product
 
 import numpy as np
 import pytest
 
+from tenbridge.errors import LimitExceededError
 from tenbridge.node.state.backlog import MAX_BUSY_BACKLOG_BYTES
 from tenbridge.terms.names import encode_names, match_names
 from tests.index.support import IndexedShards, create_vectors, normalize_rows
@@ -81,3 +83,10 @@ def test_dense_search_finds_the_remarks_of_a_rare_template(tmp_path):
 @pytest.mark.xfail(reason="a statement line has two numbers in that form", raises=AssertionError, strict=True)
 def test_amount_is_no_hit_in_a_spaced_amount_with_a_decimal_point():
     assert classify_term("$500", "a transfer of 9 500.00") != HIT
+
+
+@pytest.mark.xfail(reason="a repeated word has many assignments", raises=LimitExceededError, strict=True)
+def test_names_that_repeat_words_match_a_list_of_them_all():
+    syllables = (["Bak", "Dum", "Fol", "Gir"], ["ane", "iso", "otu", "ury"], ["lt", "mp", "ng", "sk"])
+    names = [f"{''.join(each)} bin Ali bin Saud Al Saud" for each in product(*syllables)]
+    assert all(match_names(", ".join(names), encode_names(names))[: len(names)])
