@@ -4,6 +4,7 @@ import pytest
 from playwright.sync_api import expect
 
 from tests.console.support import click_button, submit_query
+from tests.known_issues.support import KnownIssueError, detect_known_issue
 from tests.support import wait_until
 
 OWNER, REQUESTER = "site-01", "site-00"
@@ -254,3 +255,24 @@ def test_reading_shows_its_progress_and_a_withdrawal(cluster, open_console, requ
     approver.decline_access_request(request_id)
     wait_until(lambda: page.title() and routes)[0].continue_()
     expect(page.get_by_role("listitem").first).to_contain_text("The content is no longer released.")
+
+
+@pytest.mark.xfail(reason="the list of requests lacks one in flight", raises=KnownIssueError, strict=True)
+def test_edit_before_the_first_request_arrives_makes_no_second_request(cluster, open_console):
+    loader, requests = cluster.create_client(OWNER, "loader"), []
+    loader.put_document("delayed", "delayed manatee")
+    page = open_console(REQUESTER, "analyst")
+    submit_query(page, '"delayed manatee"')
+    click_button(page, "Request access")
+    page.route("**/v1/access-requests", lambda route: (requests.append(route.request), route.abort()), times=1)
+    page.get_by_label("Justification").fill("first")
+    click_button(page, "Send request")
+    expect(page.get_by_role("alert")).to_contain_text("not confirmed")
+    page.get_by_label("Justification").fill("edited")
+    click_button(page, "Send request")
+    expect(page.get_by_role("link", name="Access requested")).to_be_visible()
+    assert page.request.fetch(requests[0]).status in (200, 201, 409)
+    pending_requests = cluster.create_client(REQUESTER).list_access_requests(state="pending").requests
+    loader.delete_document("delayed")
+    with detect_known_issue():
+        assert [each.document_id for each in pending_requests].count("delayed") == 1

@@ -10,7 +10,7 @@ from tenbridge.errors import LimitExceededError
 from tenbridge.node.state.backlog import MAX_BUSY_BACKLOG_BYTES
 from tenbridge.terms.names import encode_names, match_names
 from tests.index.support import IndexedShards, create_vectors, normalize_rows
-from tests.known_issues.support import KnownIssueError, detect_known_issue
+from tests.known_issues.support import SETTINGS, SINGLE_NODE, KnownIssueError, detect_known_issue
 from tests.terms.support import TermShard
 from tests.terms.test_readings import HIT, MISS, classify_term
 from tests.training.test_vocabulary import create_random_words
@@ -90,3 +90,17 @@ def test_names_that_repeat_words_match_a_list_of_them_all():
     syllables = (["Bak", "Dum", "Fol", "Gir"], ["ane", "iso", "otu", "ury"], ["lt", "mp", "ng", "sk"])
     names = [f"{''.join(each)} bin Ali bin Saud Al Saud" for each in product(*syllables)]
     assert all(match_names(", ".join(names), encode_names(names))[: len(names)])
+
+
+@pytest.mark.xfail(reason="BM25 rewards a repeated word", raises=KnownIssueError, strict=True)
+def test_own_text_of_a_form_letter_is_its_exact_top_hit(start_cluster):
+    cluster = start_cluster(settings=SETTINGS, sites=1, **SINGLE_NODE)
+    loader, analyst = cluster.create_client(role="loader"), cluster.create_client()
+    text = " ".join(create_random_words(100, seed=1))
+    loader.put_document("own", text)
+    (hit,) = analyst.search(text, exact=True).hits
+    loader.put_document("other", f"{text} {hit.matched_terms[0]}")
+    assert analyst.search(text, k=1, exact=True, ranking="dense").hits[0].id == "own"
+    (hit,) = analyst.search(text, k=1, exact=True).hits
+    with detect_known_issue():
+        assert hit.id == "own"

@@ -147,3 +147,9 @@ def test_exclusion_of_a_case_keeps_the_rows_of_all_other_cases(tmp_path):
         assert len(remaining_ids) == rows.live_count
         assert rows.live_count - remaining_ids.count(case_id) == len(case_ids) - case_ids.count(case_id)
         assert case_id not in remaining_ids or case_id in case_ids[len(values) :]
+
+
+@pytest.mark.xfail(reason="only a read proves that a row holds it", raises=LimitExceededError, strict=True)
+def test_excluded_phrase_of_a_template_needs_few_reads(search, monkeypatch):
+    monkeypatch.setattr(scan, "MAX_READ_COUNT", 100)
+    assert measure_recall(search(exclude_terms=["b a"]), ROWS[::100]) >= 0.95

@@ -268,5 +268,14 @@ def set_back_wall_clock():
     time.time = lambda: read_time() - 3_600
 
 
+def delay_shard_count_check():
+    """The first comparison of a gateway's shard count with its nodes' takes an hour."""
+    import asyncio
+
+    from tenbridge.gateway.shard_count import ShardCountGuard
+
+    ShardCountGuard._read_shard_count = lambda *arguments: asyncio.sleep(3_600)
+
+
 for patch_name in os.environ.get("TEST_PATCHES", "").split():
     globals()[patch_name]()
