@@ -12,4 +12,5 @@ Exiting covers every route, and a service manager restarts it with the edited en
 **Tests.** `tests/process/test_shard_count.py`.
 
 **A gap in the first fix,** found by a tester. In the second before it stopped, a resumed gateway returned half of a listing as complete. Listings and lookups now wait, like writes,
-for the gateway's position report, which a node refuses under another count. That gateway's searches can still lack shards during that second.
+for the gateway's position report, which a node refuses under another count. That gateway's searches were thought to lack shards during that second. They do not, because the node selects the shards of a search:
+with the check delayed, three layouts of one or two nodes returned every document.

@@ -264,7 +264,9 @@ def test_edit_before_the_first_request_arrives_makes_no_second_request(cluster, 
     page = open_console(REQUESTER, "analyst")
     submit_query(page, '"delayed manatee"')
     click_button(page, "Request access")
-    page.route("**/v1/access-requests", lambda route: (requests.append(route.request), route.abort()), times=1)
+    page.route(
+        "**/v1/access-requests", lambda route: (requests.append(route.request), route.abort()), times=1
+    )
     page.get_by_label("Justification").fill("first")
     click_button(page, "Send request")
     expect(page.get_by_role("alert")).to_contain_text("not confirmed")

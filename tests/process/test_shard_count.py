@@ -13,7 +13,7 @@ from tenbridge.errors import ConfigurationError, TenbridgeError, UnavailableErro
 from tenbridge.node.documents.lookups import register_lookup
 from tenbridge.protocol import documents
 from tenbridge.protocol.write_keys import WriteOrigin
-from tests.process.support import create_cluster, create_network
+from tests.process.support import apply_patches, create_cluster, create_network
 from tests.support import wait_until
 
 GATEWAY = "site-00-gateway-0"
@@ -62,12 +62,17 @@ def test_node_serves_no_lookup_before_the_gateway_has_reported():
     handler.assert_not_called()
 
 
+def omit_second_shard(entry_file):
+    site = load_config(entry_file, SiteEntry)
+    nodes = (replace(site.nodes[0], shards=(0,)),)
+    entry_file.write_bytes(encode_config(replace(site, shard_count=1, nodes=nodes)))
+
+
 def test_gateway_with_another_shard_count_stops(cluster):
     cluster.terminate(GATEWAY)
     entry_file = Path(cluster.get_process(GATEWAY).kit_directory) / "entry.toml"
     site = load_config(entry_file, SiteEntry)
-    nodes = (replace(site.nodes[0], shards=(0,)),)
-    entry_file.write_bytes(encode_config(replace(site, shard_count=1, nodes=nodes)))
+    omit_second_shard(entry_file)
     with suppress(TenbridgeError):
         cluster.restart(GATEWAY)
     wait_until(lambda: GATEWAY not in cluster.list_running())
@@ -75,3 +80,16 @@ def test_gateway_with_another_shard_count_stops(cluster):
     entry_file.write_bytes(encode_config(site))
     cluster.restart(GATEWAY)
     cluster.wait_until_healthy()
+
+
+def test_search_is_complete_before_the_gateway_notices_its_shard_count(start_cluster):
+    """The node selects the shards of a search."""
+    cluster = start_cluster(
+        settings={"encoder_buckets": 4096}, sites=1, shards=2, replicas=1, nodes_per_site=1
+    )
+    cluster.create_client(role="loader").put_documents({"id": str(n), "text": "cash"} for n in range(20))
+    cluster.terminate(GATEWAY)
+    omit_second_shard(Path(cluster.get_process(GATEWAY).kit_directory) / "entry.toml")
+    with apply_patches("delay_shard_count_check"):
+        cluster.restart(GATEWAY)
+    assert len(cluster.create_client().search("cash", k=20).hits) == 20
