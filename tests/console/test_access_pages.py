@@ -177,6 +177,15 @@ def test_browser_without_the_source_of_a_number_marks_it_as_rounded(cluster, ope
     expect(page.get_by_role("dialog")).to_contain_text("(this browser rounds it)")
 
 
+def edit_unconfirmed_request(page):
+    page.get_by_label("Justification").fill("first")
+    click_button(page, "Send request")
+    expect(page.get_by_role("alert")).to_contain_text("not confirmed")
+    page.get_by_label("Justification").fill("edited")
+    click_button(page, "Send request")
+    expect(page.get_by_role("link", name="Access requested")).to_be_visible()
+
+
 @pytest.mark.parametrize(("has_arrived", "expected_text"), [(True, "first"), (False, "edited")])
 def test_edited_justification_makes_no_second_request(cluster, open_console, has_arrived, expected_text):
     document_id, loader = f"edit-{expected_text}", cluster.create_client(OWNER, "loader")
@@ -185,12 +194,7 @@ def test_edited_justification_makes_no_second_request(cluster, open_console, has
     submit_query(page, f'"{expected_text} dugong"')
     click_button(page, "Request access")
     page.route("**/v1/access-requests", lambda route: (has_arrived and route.fetch(), route.abort()), times=1)
-    page.get_by_label("Justification").fill("first")
-    click_button(page, "Send request")
-    expect(page.get_by_role("alert")).to_contain_text("not confirmed")
-    page.get_by_label("Justification").fill("edited")
-    click_button(page, "Send request")
-    expect(page.get_by_role("link", name="Access requested")).to_be_visible()
+    edit_unconfirmed_request(page)
     expect(page.get_by_text("with your earlier justification")).to_have_count(int(has_arrived))
     requests = cluster.create_client(REQUESTER).list_access_requests(state="pending").requests
     loader.delete_document(document_id)
@@ -267,12 +271,7 @@ def test_edit_before_the_first_request_arrives_makes_no_second_request(cluster, 
     page.route(
         "**/v1/access-requests", lambda route: (requests.append(route.request), route.abort()), times=1
     )
-    page.get_by_label("Justification").fill("first")
-    click_button(page, "Send request")
-    expect(page.get_by_role("alert")).to_contain_text("not confirmed")
-    page.get_by_label("Justification").fill("edited")
-    click_button(page, "Send request")
-    expect(page.get_by_role("link", name="Access requested")).to_be_visible()
+    edit_unconfirmed_request(page)
     assert page.request.fetch(requests[0]).status in (200, 201, 409)
     pending_requests = cluster.create_client(REQUESTER).list_access_requests(state="pending").requests
     loader.delete_document("delayed")
