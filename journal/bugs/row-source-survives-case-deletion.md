@@ -12,6 +12,8 @@
 
 **Test.** `test_source_that_would_exclude_a_record_from_its_case_is_refused` in `tests/records/test_write_outcomes.py`.
 
-**Stored records** at first stayed open, because their term segments lack the key. But 0.3.0 rebuilds those segments for other new keys. So the index, case deletions and grouping now ignore
-only a `case_id` that names the record's own row, as every earlier loader wrote it. Until a shard's segments are rebuilt, a deletion still misses such a record. `tests/storage/test_own_cases.py` shows this.
-`test_case_id_of_a_caseless_row_has_no_keys` gave its row an unrelated id, which no loader did, and now gives it the row's.
+**A failed attempt for stored records** (eefa6a01, reverted). 0.3.0 rebuilds the term segments anyway, so the index, case deletions and grouping ignored only a `case_id` that named the record's own row.
+A tester then showed on real data of c6df0b5 that its loader stores a row `"81    "` with the `case_id` `81`. Deleting the real case `81` deleted that unrelated row, which is worse than the bug.
+That loader renames rows in further ways, such as `81.0`, so no comparison of id and case is known to be safe. The attempt also missed records until their segments were rebuilt, and one whose id is its case.
+
+**Still open** for records that 0.2.0 has stored. The expected failure is `test_stored_record_with_the_reserved_source_is_found_by_its_case` in `tests/known_issues/test_storage.py`.

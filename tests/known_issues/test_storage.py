@@ -6,6 +6,7 @@ from tenbridge.errors import ConfigurationError
 from tenbridge.node.state.reserved_ids import check_reserved_ids
 from tenbridge.protocol.documents import Document, TrainingPair, hash_document_id
 from tenbridge.storage.commands import AddPairsCommand
+from tenbridge.terms.conditions import encode_case_ranges
 from tests.erasure.test_erasure import find_files
 from tests.erasure.test_references import read_erasure_state, save_draft, schedule_pass
 from tests.known_issues.support import SETTINGS, SINGLE_NODE, KnownIssueError, detect_known_issue
@@ -21,6 +22,7 @@ from tests.storage.test_training_pairs import (
 )
 from tests.support import wait_until
 from tests.support.commands import run_command
+from tests.terms.support import TermShard
 from tests.watches.support import create_watch, list_events
 
 NODE, GATEWAY = "site-00-node-0", "site-00-gateway-0"
@@ -124,6 +126,14 @@ def test_erasure_between_a_draft_and_the_earlier_text_keeps_the_pairs(start_clus
     pair_count = cluster.create_client(role="admin").create_backup(tmp_path / "backup").pair_count
     with detect_known_issue():
         assert pair_count == 1
+
+
+@pytest.mark.xfail(reason="the term index has no key for its case", raises=KnownIssueError, strict=True)
+def test_stored_record_with_the_reserved_source_is_found_by_its_case(tmp_path):
+    shard = TermShard(tmp_path)
+    shard.put_documents([Document("note-1", "text", b'{"case_id":"case-81"}', source="row")])
+    with detect_known_issue():
+        assert shard.find_ids(encode_case_ranges(["case-81"])) == {"note-1"}
 
 
 @pytest.mark.xfail(reason="the suffix is reserved for chunks", raises=ConfigurationError, strict=True)

@@ -118,8 +118,8 @@ def test_prefixed_number_is_a_possible_match_in_visible_fields_only(shard, value
 @pytest.mark.parametrize("private", [False, True])
 def test_case_id_of_a_caseless_row_has_no_keys(shard, private):
     metadata = msgspec.json.encode({"case_id": ACCOUNT, "case_id_2": "kept"})
-    sources = {ACCOUNT: OWN_CASE_SOURCE, "None": None, "rows": "rows"}
-    shard.put_documents([Document(key, "", metadata, private, False, each) for key, each in sources.items()])
+    sources = (OWN_CASE_SOURCE, None, "rows")
+    shard.put_documents([Document(str(each), "", metadata, private, False, each) for each in sources])
     assert shard.find_ids(encode_value_ranges("case_id", [ACCOUNT])) == {"None", "rows"}
     assert search_identifier(shard, ACCOUNT) == (2, False)
     assert search_selection(shard, filter={"case_id_2": "kept"}) == (3, set())

@@ -24,16 +24,7 @@ class Group(NamedTuple):
 def get_group(document: Document) -> Group | None:
     """A record without a case has no such group. Its shard has all its chunks, and returns only the best."""
     case_id = get_case_id(document.metadata)
-    return None if case_id is None else Group(case_id, has_own_case(document))
-
-
-def has_own_case(document: Document) -> bool:
-    """Return whether its `case_id` names its legacy row. A record that is reduced to its group has no id."""
-    if document.source != OWN_CASE_SOURCE or not document.id:
-        return document.source == OWN_CASE_SOURCE
-    case_id = _decode_metadata(document.metadata).get(CASE_FIELD)
-    row_ids = (case_id, case_id.removeprefix("row:")) if isinstance(case_id, str) else ()
-    return any(each and f"{document.id}#".startswith(f"{each}#") for each in row_ids)
+    return None if case_id is None else Group(case_id, document.source == OWN_CASE_SOURCE)
 
 
 def get_document_case_id(document: Document) -> str | None:
@@ -41,11 +32,11 @@ def get_document_case_id(document: Document) -> str | None:
 
 
 def get_written_case_id(document: Document) -> str | None:
-    """As in the term index, a large double names its decimal digits, and only an own case is none.
+    """Like `get_document_case_id`, but a large double names its decimal digits, as in the term index.
 
-    Log commands use `get_document_case_id`, on which the replicas of all releases must agree.
+    Log commands keep its binary value, on which the replicas of all releases must agree.
     """
-    case_id = None if has_own_case(document) else get_case_id(document.metadata)
+    case_id = get_document_case_id(document)
     if case_id is not None and len(case_id) > _MAX_EXACT_DIGITS:
         value = _decode_metadata(document.metadata)[CASE_FIELD]
         return str(int(Decimal(repr(value)))) if type(value) is float else case_id

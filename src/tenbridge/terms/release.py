@@ -5,7 +5,7 @@ import msgspec
 from tenbridge.protocol.chunk_ids import OWN_CASE_SOURCE
 from tenbridge.protocol.documents import Document
 from tenbridge.protocol.search import Selection
-from tenbridge.storage.cases import CASE_FIELD, has_own_case
+from tenbridge.storage.cases import CASE_FIELD
 from tenbridge.terms.conditions import is_clause_within
 
 _decode_fields = msgspec.json.Decoder(dict[str, msgspec.Raw]).decode
@@ -30,5 +30,5 @@ def release_document(document: Document, released_fields: frozenset[str]) -> Doc
         name: value for name, value in _decode_fields(document.metadata).items() if name in released_fields
     }
     # The searching gateway must not group a legacy row's own case with a real one.
-    source = OWN_CASE_SOURCE if CASE_FIELD in fields and has_own_case(document) else None
+    source = OWN_CASE_SOURCE if document.source == OWN_CASE_SOURCE and CASE_FIELD in fields else None
     return Document(document.id, "", msgspec.json.encode(fields), source=source)

@@ -322,28 +322,18 @@ static void emit_literal(MetadataReader *reader, Cursor literal, bool is_nested)
     else emit_number(reader, literal);
 }
 
-static bool is_row_of(Span row_id, Span id) {
-    return row_id.size && row_id.size <= id.size && !memcmp(row_id.data, id.data, row_id.size) &&
-           (row_id.size == id.size || id.data[row_id.size] == '#');
-}
-
-/* As `has_own_case` in storage/cases.py. */
-static bool is_own_case(Span case_id, Span id) {
-    bool has_prefix = case_id.size > 4 && !memcmp(case_id.data, "row:", 4);
-    return is_row_of(case_id, id) || (has_prefix && is_row_of((Span){case_id.data + 4, case_id.size - 4}, id));
-}
-
 void emit_metadata_keys(MetadataReader *reader, Span json) {
     Cursor cursor = {(const char *)json.data, (const char *)json.data + json.size};
-    bool may_be_own_case = false;
+    const char *name = reader->omitted_field;
+    bool is_omitted = false;
     reader->field = 0;
     for (int object_depth = 0; cursor.next < cursor.end;) {
         if (*cursor.next == '"') {
             Cursor content = read_string(&cursor);
             if (object_depth == 1 && skip_any(&cursor, ":")) {
                 reader->field = hash_bytes(content) << KIND_BITS;
-                may_be_own_case = reader->legacy_id.size && skip_prefix(&content, "case_id") && content.next == content.end;
-            } else if (!may_be_own_case || !is_own_case(unescape_string(reader, content), reader->legacy_id)) {
+                is_omitted = name && skip_prefix(&content, name) && content.next == content.end;
+            } else if (!is_omitted) {
                 emit_string(reader, content, object_depth != 1);
             }
         } else if (skip_any(&cursor, "{")) {
@@ -351,12 +341,12 @@ void emit_metadata_keys(MetadataReader *reader, Span json) {
         } else if (skip_any(&cursor, "}")) {
             object_depth--;
         } else if (skip_any(&cursor, "[")) {
-            if (object_depth == 1) emit_point(reader, ARRAY_KIND, 0);
+            if (object_depth == 1 && !is_omitted) emit_point(reader, ARRAY_KIND, 0);
         } else if (!skip_any(&cursor, "],: ")) {
             Cursor literal = {cursor.next++, NULL};
             while (cursor.next < cursor.end && !strchr(",]}", *cursor.next)) cursor.next++;
             literal.end = cursor.next;
-            emit_literal(reader, literal, object_depth != 1);
+            if (!is_omitted) emit_literal(reader, literal, object_depth != 1);
         }
     }
 }

@@ -9,8 +9,8 @@ typedef struct {
     KeyConsumer consume;
     void *context;
     bool emits_identifiers;
-    Span legacy_id;  /* A `case_id` that names the row of this id gets no keys */
-    bool has_failed; /* Out of memory */
+    const char *omitted_field; /* The name of a field that gets no keys, or NULL */
+    bool has_failed;           /* Out of memory */
     uint64_t field;
     Buffer value;
     Text text;

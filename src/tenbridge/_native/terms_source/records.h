@@ -26,11 +26,11 @@ static inline bool has_own_case_source(Span fields) {
     return fields.size >= 6 && !memcmp(fields.data + 2, "\xa3row", 4);
 }
 
-/* `legacy_id` is the record's id if its `case_id` may name its row instead of a case, and else empty. */
-static inline bool read_record(Span record, Span *text, Span *metadata, Span *legacy_id) {
+/* The `case_id` in the metadata of a record that `is_caseless` names its row, and no case. */
+static inline bool read_record(Span record, Span *text, Span *metadata, bool *is_caseless) {
     if (!record.size || (record.data[0] & 0xf0) != 0x90) return false;
     Span fields = {record.data + 1, record.size - 1}, id;
     if (!read_span(&fields, &id) || !read_span(&fields, text) || !read_span(&fields, metadata)) return false;
-    *legacy_id = has_own_case_source(fields) ? id : (Span){NULL, 0};
+    *is_caseless = has_own_case_source(fields);
     return true;
 }

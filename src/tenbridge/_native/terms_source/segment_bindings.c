@@ -62,15 +62,16 @@ static bool parse_sources(Source *sources, const SegmentFooter *footer, PyObject
     for (Py_ssize_t i = 0; i < PyTuple_GET_SIZE(records); i++) {
         char *record;
         Py_ssize_t size;
-        Span text, metadata, legacy_id;
+        Span text, metadata;
+        bool is_caseless;
         long row = PyLong_AsLong(PyTuple_GET_ITEM(rows, i));
         if (!REQUIRE(minimum_row <= row && row < footer->stop, "row=%ld is outside [%ld, %u)", row, minimum_row,
                      footer->stop) ||
             PyBytes_AsStringAndSize(PyTuple_GET_ITEM(records, i), &record, &size) < 0 ||
-            !REQUIRE(read_record((Span){(const uint8_t *)record, size}, &text, &metadata, &legacy_id),
+            !REQUIRE(read_record((Span){(const uint8_t *)record, size}, &text, &metadata, &is_caseless),
                      "records[%zd] is not an encoded document", i))
             return false;
-        sources[i] = (Source){row, text, metadata, legacy_id};
+        sources[i] = (Source){row, text, metadata, is_caseless};
         minimum_row = row + 1;
     }
     return true;

@@ -129,7 +129,7 @@ void build_segment(Output *output, SegmentFooter footer, const Source *sources, 
         append_sequence(&builder.sequences, &builder.text, source->row);
         append_bytes(&builder.sequences, &(uint8_t){0}, 1);
         add_text_keys(&builder, source->text, table);
-        metadata.legacy_id = source->legacy_id;
+        metadata.omitted_field = source->is_caseless ? "case_id" : NULL;
         emit_metadata_keys(&metadata, source->metadata);
     }
     builder.keys.has_failed |= metadata.has_failed;

@@ -32,7 +32,8 @@ typedef struct {
 
 typedef struct {
     uint32_t row;
-    Span text, metadata, legacy_id;
+    Span text, metadata;
+    bool is_caseless;
 } Source;
 
 /* The two keys of a word's hash are adjacent. */
