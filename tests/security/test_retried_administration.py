@@ -31,7 +31,10 @@ def run_with_lost_reply(cluster, create_operation, intervene):
         intervene()
         retry = operation.send(UnreachableError("the reply was lost"))
         with pytest.raises(StopIteration) as result:
-            operation.send(http.send(retry))
+            # A call that fails after an unanswered attempt first cancels that attempt.
+            cancellation = operation.send(http.send(retry))
+            assert cancellation.url.path == "/v1/cancellations"
+            operation.send(http.send(cancellation))
     return result.value.value
 
 
