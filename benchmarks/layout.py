@@ -38,6 +38,7 @@ class Sizing(NamedTuple):
     max_shared_rate: float = 50
     coordinator_count: int = 3
     nodes_per_site: int | None = None
+    min_node_cores: int = _MIN_CORE_COUNT
 
 
 class Machine(NamedTuple):
@@ -85,7 +86,7 @@ def count_node_cores(node_documents: float, own_rate: float, sizing: Sizing) -> 
         busy_cores += own_rate * _SHARED_GATEWAY_CPU_S_PER_QUERY
     search_cores = busy_cores / _REPLICA_COUNT / sizing.max_utilization
     memory_cores = (_NODE_BYTES + _NODE_BYTES_PER_DOCUMENT * node_documents) / _BYTES_PER_CORE
-    return math.ceil(max(search_cores, memory_cores, _MIN_CORE_COUNT))
+    return math.ceil(max(search_cores, memory_cores, sizing.min_node_cores))
 
 
 def create_layout(dataset: Dataset, sizing: Sizing) -> Layout:

@@ -133,6 +133,7 @@ def main() -> None:
     parser.add_argument("--max-utilization", type=parse_positive, help="of a node's cores at the peak")
     parser.add_argument("--max-node-documents", type=parse_count)
     parser.add_argument("--nodes-per-site", type=parse_count, help="instead of --max-node-documents")
+    parser.add_argument("--min-node-cores", type=parse_count)
     parser.add_argument("--max-shared-rate", type=parse_positive, help="of a gateway on a node's host")
     parser.add_argument("--coordinators", dest="coordinator_count", type=int, choices=(1, 3))
     parser.add_argument("--kit-directory", help="on the hosts")
