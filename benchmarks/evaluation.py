@@ -21,9 +21,13 @@ from benchmarks.ground_truth import (
 from benchmarks.history import read_history
 from benchmarks.measurement import WINDOW_FILE_NAME, Window
 from benchmarks.parallel import create_process_pool
+from benchmarks.progress import read_samples
 from benchmarks.records import SearchRecord, WriteRecord, read_records
 from benchmarks.report import REPORT_FILE_NAME, Report, create_report
 from benchmarks.resources import sum_usage
+
+KILL_TIMES_FILE_NAME = "kill-times"
+TIMINGS_FILE_NAME = "timings.npy"
 
 
 class Evaluation:
@@ -64,6 +68,10 @@ class Evaluation:
         writes = read_records(directory.glob("writes-*"), WriteRecord)
         if usage_paths := list(directory.glob("usage-*")):
             window.resources = sum_usage(usage_paths, window.start_time, window.duration_s)
+        window.progress += read_samples(directory)
+        if window.kill_s is None:
+            window.kill_s = self._read_kill_offset()
+        np.save(directory / TIMINGS_FILE_NAME, self._analysis.timings)
         report = create_report(window, self._analysis, accuracy, writes)
         if window.options.trace_share:
             searches = list_traced_searches(
@@ -79,6 +87,13 @@ class Evaluation:
                 for path in directory.glob(pattern):
                     path.unlink()
         return report
+
+    def _read_kill_offset(self) -> float | None:
+        """Return the offset of the window's first kill on other machines, from a file of Unix times."""
+        path, window = self._directory / KILL_TIMES_FILE_NAME, self._window
+        times = path.read_text().split() if path.exists() else []
+        offsets = (float(text) - window.start_time for text in times)
+        return min((offset for offset in offsets if 0 <= offset < window.duration_s), default=None)
 
     def _create_truth_request(self) -> TruthRequest:
         dataset, samples = self._window.dataset, self._analysis.samples

@@ -21,6 +21,7 @@ from benchmarks.migration import Migration, MigrationDriver
 from benchmarks.parallel import PROCESS_CONTEXT, limit_blas_threads
 from benchmarks.preparation import wait_until_settled
 from benchmarks.profiles import Dataset, RunOptions
+from benchmarks.progress import ProgressSample
 from benchmarks.promises import check_model_list
 from benchmarks.records import NEVER
 from benchmarks.resources import ResourceMonitor, ResourceUsage, measure_directory_bytes
@@ -50,7 +51,9 @@ class Window(Struct, kw_only=True):
     duration_s: float = 0
     abort_reason: str | None = None
     migration: Migration | None = None
+    progress: list[ProgressSample] = []
     killed_nodes: list[str] = []
+    kill_s: float | None = None
     resources: ResourceUsage | None = None
     disk_bytes: int | None = None
     index_bytes: int | None = None
@@ -159,6 +162,7 @@ class Measurement:
                 driver.poll_progress()
             if not window.killed_nodes and self._read_offset() >= options.scenario_start_s:
                 window.killed_nodes = self._kill_nodes()
+                window.kill_s = self._read_offset() if window.killed_nodes else None
             if poll_count % _POLLS_PER_SAMPLE == 0:
                 monitor.take_sample()
             if poll_count % _POLLS_PER_PROGRESS_LINE == 0:
@@ -173,6 +177,7 @@ class Measurement:
         monitor.take_sample()
         window.resources = monitor.get_usage() if self._processes else None
         window.migration = driver.migration if options.migration else None
+        window.progress = driver.samples
         window.violations += driver.violations
 
     def _compute_end(self, migration: Migration) -> float:

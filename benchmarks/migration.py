@@ -6,6 +6,7 @@ from collections.abc import Callable
 from msgspec import Struct
 
 from benchmarks.api import ClusterApi
+from benchmarks.progress import ProgressSample, create_sample
 from benchmarks.promises import check_round, check_status
 
 _MAX_ROUNDS = 3
@@ -27,6 +28,7 @@ class MigrationDriver:
     def __init__(self, api: ClusterApi, read_offset: Callable[[], float]) -> None:
         self.migration = Migration()
         self.violations: list[str] = []
+        self.samples: list[ProgressSample] = []
         self._api = api
         self._read_offset = read_offset
         self._round_number: int | None = None
@@ -59,6 +61,7 @@ class MigrationDriver:
     def _poll_rollout(self, version: int) -> None:
         if (status := self._api.poll_status(next(self._sites))) is not None:
             self.violations += check_status(status)
+            self.samples.append(create_sample(status))
         models = self._api.get_models()
         if (models["active_version"] or 0) >= version:
             self.migration.activation_s = self._read_offset()

@@ -3,6 +3,7 @@
 from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
 
+import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
@@ -11,6 +12,7 @@ from benchmarks.analysis import Analysis
 from benchmarks.latency import LatencySeries, Overload, Percentiles, compute_percentiles
 from benchmarks.measurement import Window
 from benchmarks.profiles import PROFILES, STALL_FRACTION
+from benchmarks.progress import find_embedding_end
 from benchmarks.promises import check_searchability
 from benchmarks.records import NEVER, WriteRecord
 
@@ -22,6 +24,16 @@ _MIN_SAMPLE_COUNT = 500
 _MIN_REEMBED_RATE = 1_667
 _REPLICA_COUNT = 3
 _MAX_LISTED_VIOLATIONS = 20
+_AFTER_KILLS_S = 10
+
+
+class Interval(Struct, kw_only=True):
+    """The queries that were scheduled between two offsets in the window."""
+
+    start_s: float
+    end_s: float
+    latency: Percentiles
+    miss_count: int
 
 
 class Report(Struct, kw_only=True):
@@ -35,6 +47,8 @@ class Report(Struct, kw_only=True):
     miss_reasons: dict[str, int]
     cutover_s: float | None
     cutover_latency: Percentiles | None
+    embedding: Interval | None = None
+    after_kills: Interval | None = None
     overload: Overload | None
     send_lag: Percentiles
     put_latency: Percentiles
@@ -88,6 +102,8 @@ def create_report(
         miss_reasons=dict(analysis.miss_reasons),
         cutover_s=cutover_s,
         cutover_latency=compute_percentiles(series.select_interval(cutover_s - 5, 10)) if cutover_s else None,
+        embedding=_summarize_embedding(window, series),
+        after_kills=_summarize_kills(window, series),
         overload=overload,
         send_lag=compute_percentiles(first_attempts["send"] - window.start_time - first_attempts["offset"]),
         put_latency=compute_percentiles([put.acknowledge_time - put.send_time for put in puts]),
@@ -110,7 +126,7 @@ def create_report(
             if window.index_bytes
             else None
         ),
-        window=window,
+        window=replace(window, progress=[]),
         latency_per_10_s=series.summarize_windows(10, window.duration_s),
         latency_per_s=series.summarize_windows(1, window.duration_s),
     )
@@ -144,12 +160,42 @@ def _find_deviations(window: Window) -> Iterator[str]:
         yield f"stalls={options.stalls}"
     elif _compute_hedge_load(window.counters).get("shard_scans", 0) < STALL_FRACTION / 2:
         yield "the nodes hedged too few scans for the delayed requests"
-    if options.killed_site_count or options.overload_duration_s:
+    if options.killed_site_count or window.kill_s is not None or options.overload_duration_s:
         yield "fault scenario"
     if options.single_origin:
         yield "single origin"
     if all(window.dataset.site_sizes != profile.dataset.site_sizes for profile in PROFILES.values()):
         yield "the size is not that of a profile"
+
+
+def _summarize_embedding(window: Window, series: LatencySeries) -> Interval | None:
+    """The interval in which at least half of the sites embed."""
+    migration, start_time = window.migration, window.start_time
+    if migration is None or migration.commit_s is None:
+        return None
+    latest_time = start_time + (migration.activation_s or window.duration_s)
+    end_time = find_embedding_end(
+        window.progress, migration.version, start_time + migration.commit_s, latest_time
+    )
+    if end_time is None:
+        return None
+    return _summarize_interval(series, migration.commit_s, end_time - start_time)
+
+
+def _summarize_kills(window: Window, series: LatencySeries) -> Interval | None:
+    if window.kill_s is None:
+        return None
+    return _summarize_interval(series, window.kill_s, window.kill_s + _AFTER_KILLS_S)
+
+
+def _summarize_interval(series: LatencySeries, start_s: float, end_s: float) -> Interval:
+    latencies = series.select_interval(start_s, end_s - start_s)
+    return Interval(
+        start_s=start_s,
+        end_s=end_s,
+        latency=compute_percentiles(latencies),
+        miss_count=int(np.isinf(latencies).sum()),
+    )
 
 
 def _compute_reembed_rate(window: Window) -> float | None:

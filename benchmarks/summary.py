@@ -6,7 +6,7 @@ from collections.abc import Mapping, Sequence
 from benchmarks.latency import Percentiles
 from benchmarks.migration import Migration
 from benchmarks.profiles import P50_EXCESS_LIMIT_MS, P99_EXCESS_LIMIT_MS
-from benchmarks.report import Report
+from benchmarks.report import Interval, Report
 
 
 def format_main_number(rate: float, deviations: Sequence[str]) -> str:
@@ -31,6 +31,8 @@ def format_report(report: Report) -> str:
         "beyond round trip": format_excess_latency(report.latency, window.options.round_trips_ms),
         "worst 10 s": _format_latency(worst_window),
         "around cutover": _format_latency(report.cutover_latency),
+        "while sites embed": report.embedding and _format_interval(report.embedding),
+        "after kills": report.after_kills and _format_interval(report.after_kills),
         "misses": _format_values(report.miss_reasons),
         "slowest 1%": _format_values(report.slowest_causes),
         **{f"{name}, ms": _format_values(budget) for name, budget in report.time_budgets.items()},
@@ -75,6 +77,11 @@ def _format_latency(latency: Percentiles | None) -> str:
         return "-"
     values = ["inf" if ms is None else ms for ms in (latency.p50_ms, latency.p99_ms, latency.p999_ms)]
     return "p50 {} ms, p99 {} ms, p99.9 {} ms".format(*values) + f" (n={latency.count:,})"
+
+
+def _format_interval(interval: Interval) -> str:
+    offsets = f"from {interval.start_s:.1f} to {interval.end_s:.1f} s"
+    return f"{_format_latency(interval.latency)}, {interval.miss_count:,} misses, {offsets}"
 
 
 def _format_migration(migration: Migration, reembed_rate: float | None) -> str:

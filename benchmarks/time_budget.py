@@ -10,10 +10,9 @@ import msgspec
 
 from benchmarks.machine_counters import count_core_seconds
 from benchmarks.measurement import WINDOW_FILE_NAME, Window
-from benchmarks.progress import ProgressSample, find_finish_times
+from benchmarks.progress import PROGRESS_FILE_NAME, ProgressSample, find_finish_times, read_samples
 from benchmarks.resources import UsageSample, read_usage_samples, select_interval_ends
 
-PROGRESS_FILE_NAME = "progress"
 _LISTED_COUNT = 3
 
 
@@ -84,9 +83,7 @@ def main() -> None:
     machines = {
         path.name.removeprefix("usage-"): read_usage_samples(path) for path in directory.glob("usage-*")
     }
-    content = (directory / PROGRESS_FILE_NAME).read_bytes().rpartition(b"\n")[0] if window.migration else b""
-    progress = msgspec.json.Decoder(ProgressSample).decode_lines(content)
-    for heading, start_time, end_time in list_intervals(window, progress):
+    for heading, start_time, end_time in list_intervals(window, read_samples(directory)):
         print(heading, *format_activity(machines, start_time, end_time), sep="\n")
 
 

@@ -11,6 +11,7 @@ from benchmarks.latency import LatencySeries, compute_percentiles
 from benchmarks.measurement import Window
 from benchmarks.migration import Migration
 from benchmarks.profiles import PROFILES, RunOptions
+from benchmarks.progress import ProgressSample
 from benchmarks.rate_search import find_highest_rate
 from benchmarks.records import NEVER, WriteRecord
 from benchmarks.report import create_report
@@ -26,6 +27,8 @@ def create_example_report(
     new_version=2,
     activation_s=12,
     acknowledge_time=2,
+    progress=(),
+    kill_s=None,
     **options,
 ):
     offsets = np.arange(2_000) / 100
@@ -45,7 +48,9 @@ def create_example_report(
             "tenbridge_shard_scans_total": 1_020,
             "tenbridge_hedged_shard_scans_total": 20,
         },
-        migration=Migration(commit_s=2, activation_s=activation_s),
+        migration=Migration(commit_s=2, activation_s=activation_s, version=2),
+        progress=list(progress),
+        kill_s=kill_s,
     )
     analysis = Analysis(timings, Counter(no_response=miss_count), list(violations), [], {})
     accuracy = Accuracy(
@@ -82,6 +87,37 @@ def test_each_rule_fails_a_run(change):
 @pytest.mark.parametrize("change", [{"migration": False}, {"stalls": "pauses"}, {"killed_site_count": 4}])
 def test_tuning_run_is_labelled(change):
     assert "NO" in format_report(create_example_report(**change)).splitlines()[-1]
+
+
+def test_embedding_interval_ends_when_fewer_than_half_of_the_sites_embed():
+    finish_times = {"a": (3, 3), "b": (3, 5), "c": (4, 7), "d": (5, 99)}
+    progress = [
+        ProgressSample(
+            time,
+            site,
+            [1],
+            {f"{site}-{index}": [1, 2] if time >= each else [1] for index, each in enumerate(node_times)}
+            | {"spare": []},
+        )
+        for time in range(20)
+        for site, node_times in finish_times.items()
+    ]
+    report = create_example_report(miss_count=300, progress=progress)
+    interval = report.embedding
+    assert (interval.start_s, interval.end_s, interval.latency.count, interval.miss_count) == (
+        2,
+        6.5,
+        450,
+        100,
+    )
+    assert "while sites embed    p50 10.0 ms, p99 inf ms" in format_report(report)
+
+
+def test_ten_seconds_after_kills_are_reported():
+    report = create_example_report(miss_count=505, kill_s=5)
+    assert (report.after_kills.latency.count, report.after_kills.miss_count) == (1_000, 5)
+    assert "after kills          p50 10.0 ms, p99 10.0 ms" in format_report(report)
+    assert report.deviations == ["fault scenario"]
 
 
 def test_misses_have_infinite_latency():
