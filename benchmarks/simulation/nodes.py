@@ -182,5 +182,5 @@ def start_node(process: Process, searcher: SimulatedSearcher) -> None:
             None,
             SimpleNamespace(admit_queries=lambda _, request: len(request.batch.limits)),
             SimulatedAudit(process),
-            SimpleNamespace(record_queue_delay=lambda _: None),
+            SimpleNamespace(record_search=lambda: None),
         )

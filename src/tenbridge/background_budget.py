@@ -6,24 +6,17 @@ The options are compared in journal/background-budget.md.
 
 import asyncio
 import math
-from collections import deque
-from collections.abc import Collection
 
 from tenbridge.clock import read_clock
+from tenbridge.cpu_time import read_runnable_seconds
 
-# Long enough for tens of samples of the event loop's lag.
 CONTROL_INTERVAL_S = 0.5
-# A quantile ignores a single pause of the machine, which would dominate the mean.
-DELAY_QUANTILE = 0.75
-# Background work may add this much to the baseline: the queueing delay at the minimum rate.
-MAX_ADDED_DELAY_S = 0.001
-# The sampling error of a quantile is proportional to its value.
-BASELINE_NOISE_FACTOR = 1.25
-BASELINE_INTERVAL_COUNT = 32
-INCREASE_FACTOR, DECREASE_FACTOR = 1.25, 0.5
+# Background work fills the event loop up to this share of the time, which includes the searches' own. The
+# rest is for their bursts. The time that the loop waits for a core counts too.
+MAX_LOOP_SHARE = 0.2
 # A rate that was not used is not known to be harmless, so the limit stays within this multiple of the usage.
-MAX_USAGE_MULTIPLE = 3.0
-# A few percent of an event loop, which cannot move DELAY_QUANTILE: the delay at this rate has other causes.
+MAX_USAGE_MULTIPLE = 2.0
+# A few percent of an event loop, so that nothing starves when the searches alone exceed MAX_LOOP_SHARE.
 MIN_BYTES_PER_S = 8.0 * 1024**2
 # A byte that is only copied between a file and a peer takes this share of the event loop's time for a put's.
 COPY_WEIGHT = 1 / 3
@@ -32,23 +25,19 @@ MAX_TIMEOUT_SHARE = 0.125
 SEARCH_RATE_HALF_LIFE_S = 3.0
 
 
-def _compute_quantile(delays: Collection[float]) -> float:
-    return sorted(delays)[int(DELAY_QUANTILE * len(delays))]
-
-
 class BackgroundBudget:
     """A FIFO token bucket. `bytes_per_s` is infinite after a control interval without searches."""
 
     def __init__(self) -> None:
         self.bytes_per_s = math.inf
         self._search_rate = 0.0
-        self._baseline_delays = deque([0.0], BASELINE_INTERVAL_COUNT)
-        self._queue_delays: list[float] = []
+        self._search_count = 0
+        self._interval_start_runnable_s = read_runnable_seconds()
         self._interval_start_time = self._refill_time = read_clock()
         self._interval_start_bytes = self._requested_bytes = self._granted_bytes = 0.0
 
-    def record_queue_delay(self, queue_delay_s: float) -> None:
-        self._queue_delays.append(queue_delay_s)
+    def record_search(self) -> None:
+        self._search_count += 1
         if (now := read_clock()) - self._interval_start_time >= CONTROL_INTERVAL_S:
             self._refill_bucket(now)
 
@@ -77,24 +66,23 @@ class BackgroundBudget:
         self._granted_bytes = min(self._granted_bytes + new_bytes, self._requested_bytes)
         self._refill_time = now
         if (elapsed_s := now - self._interval_start_time) >= CONTROL_INTERVAL_S:
-            self._update_rate((self._granted_bytes - self._interval_start_bytes) / elapsed_s)
+            runnable_s = read_runnable_seconds()
+            self._update_rate(
+                (self._granted_bytes - self._interval_start_bytes) / elapsed_s,
+                (runnable_s - self._interval_start_runnable_s) / elapsed_s,
+            )
             decayed_rate = self._search_rate * 0.5 ** (elapsed_s / SEARCH_RATE_HALF_LIFE_S)
-            self._search_rate = max(decayed_rate, len(self._queue_delays) / elapsed_s)
+            self._search_rate = max(decayed_rate, self._search_count / elapsed_s)
             self._interval_start_time, self._interval_start_bytes = now, self._granted_bytes
-            self._queue_delays.clear()
+            self._interval_start_runnable_s, self._search_count = runnable_s, 0
 
-    def _update_rate(self, used_bytes_per_s: float) -> None:
-        if not self._queue_delays:
+    def _update_rate(self, used_bytes_per_s: float, loop_share: float) -> None:
+        """Scale the rate as if all of `loop_share` were background work, so that it never overshoots."""
+        if not self._search_count:
             self.bytes_per_s = math.inf
             return
-        delay_s = _compute_quantile(self._queue_delays)
-        if min(self.bytes_per_s, used_bytes_per_s) <= MIN_BYTES_PER_S:
-            self._baseline_delays.append(delay_s)
-        if delay_s > BASELINE_NOISE_FACTOR * _compute_quantile(self._baseline_delays) + MAX_ADDED_DELAY_S:
-            bytes_per_s = DECREASE_FACTOR * min(self.bytes_per_s, used_bytes_per_s)
-        else:
-            bytes_per_s = min(INCREASE_FACTOR * self.bytes_per_s, MAX_USAGE_MULTIPLE * used_bytes_per_s)
-        self.bytes_per_s = max(bytes_per_s, MIN_BYTES_PER_S)
+        factor = MAX_LOOP_SHARE / max(loop_share, MAX_LOOP_SHARE / MAX_USAGE_MULTIPLE)
+        self.bytes_per_s = max(factor * used_bytes_per_s, MIN_BYTES_PER_S)
 
 
 class TaskPacer:

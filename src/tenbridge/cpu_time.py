@@ -1,6 +1,7 @@
-"""The CPU time of a child process, which tells a slow child from a stalled one."""
+"""CPU time: a child's tells a slow child from a stalled one, and a thread's how busy its event loop is."""
 
 import os
+import time
 from pathlib import Path
 
 
@@ -11,3 +12,12 @@ def read_cpu_seconds(pid: int) -> float:
     except (FileNotFoundError, ProcessLookupError):
         return 0.0
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
+def read_runnable_seconds() -> float:
+    """Return this thread's CPU time, plus its waits for a core if the kernel records them."""
+    try:
+        wait_ns = int(Path("/proc/thread-self/schedstat").read_bytes().split()[1])
+    except OSError:
+        wait_ns = 0
+    return time.thread_time() + wait_ns / 1e9

@@ -253,7 +253,7 @@ class SearchService:
         lag_s = self._lag_meter.read_lag(read_clock())
         queue_delay_s = result.queue_delay_s + lag_s
         if request.batch.limits:
-            self._budget.record_queue_delay(queue_delay_s)
+            self._budget.record_search()
         reply = SiteReply(
             0 if record is None else record.active.version,
             hits,
