@@ -225,6 +225,14 @@ def test_copy_takes_no_block_after_a_gap_and_none_on_a_full_disk(store, tmp_path
         store.extend_copy("owner", CopyPart(part.file_id, size, b"block"))
 
 
+def test_only_contiguous_parts_of_one_file_are_merged():
+    parts = [("a", 0, b"xy"), ("a", 2, b"z"), ("a", 4, b"u"), ("b", 5, b"v"), ("b", 6, b"w"), ("b", 6, b"w")]
+    expected = [("a", 0, b"xyz"), ("a", 4, b"u"), ("b", 5, b"vw"), ("b", 6, b"w")]
+    assert copy_store.merge_parts([CopyPart(*each) for each in parts]) == [
+        CopyPart(*each) for each in expected
+    ]
+
+
 @pytest.mark.parametrize("is_restarted", [True, False])
 def test_copy_with_a_hole_is_cut_at_the_start_and_never_becomes_a_log(store, tmp_path, is_restarted):
     write_blocks(tmp_path / "owner", range(3))

@@ -109,10 +109,11 @@ NODE_METHODS = {
         add_access_request read_access_request list_access_requests list_requesters
         ping_node forward_call serve_forwarded_call find_continuation erase_references read_verified_positions
         scan_watched_shard read_site_scope read_visibility_history exchange_clocks delete_inherited_chunks
-        list_audit_copies stream_audit_block extend_audit_copy release_audit_copy
+        list_audit_copies stream_audit_block sync_audit_copy extend_audit_copy release_audit_copy
     """,
     "own_gateway": """
-        list_audit_copies stream_audit_block extend_audit_copy release_audit_copy read_recovered_audit
+        list_audit_copies stream_audit_block sync_audit_copy extend_audit_copy release_audit_copy
+        read_recovered_audit
         confirm_wiped_node cancel_admin_action resize_site_once list_legacy_flags
         add_watch delete_watch list_watches list_watch_events sync_poller await_watch update_lane
         acknowledge_events scan_watched_site add_feedback

@@ -62,6 +62,18 @@ def find_lost_files(audit_directory: Path) -> dict[str, Path]:
     return {each.file_id + ORIGIN_SEPARATOR + each.owner: each.path for each in logs if not each.is_exposed}
 
 
+def merge_parts(parts: list[CopyPart]) -> list[CopyPart]:
+    """Join each run of consecutive parts that are contiguous in one file."""
+    runs: list[list[CopyPart]] = []
+    next_position = None
+    for part in parts:
+        if (part.file_id, part.offset) != next_position:
+            runs.append([])
+        runs[-1].append(part)
+        next_position = part.file_id, part.offset + len(part.content)
+    return [replace(run[0], content=b"".join([part.content for part in run])) for run in runs]
+
+
 def _get_origin(owner: str, file_id: str) -> str:
     return file_id.partition(ORIGIN_SEPARATOR)[2] or owner
 

@@ -76,7 +76,7 @@ class AuditCopier:
             size = 0
             with suppress(TenbridgeError):
                 part = CopyPart(block.file_id, 0, b"")
-                size = await holder.call(methods.EXTEND_AUDIT_COPY, part, CALL_TIMEOUT_S)
+                size = await holder.call(methods.SYNC_AUDIT_COPY, part, CALL_TIMEOUT_S)
             self._holder, self._confirmed_block = holder if size >= block.end_offset else None, block
         if self._holder is None or read_clock() >= self._sync_time + SYNC_INTERVAL_S:
             await self._sync_copies(block)

@@ -78,10 +78,13 @@ class RecoveredChunk(Struct, frozen=True):
 
 
 _OWN = Caller.OWN_NODE | Caller.OWN_GATEWAY
-LIST_AUDIT_COPIES = Method("list_audit_copies", Empty, CopyList, _OWN, bulk=True, since_level=2)
-# A notification with a new block.
-STREAM_AUDIT_BLOCK = Method("stream_audit_block", CopyPart, Empty, _OWN, bulk=True, since_level=2)
-# Returns the size of the copy, once that is durable.
+# A notification with a new block. It is not bulk, so that it shares a write with the cancellations of the
+# backup requests that the block releases.
+STREAM_AUDIT_BLOCK = Method("stream_audit_block", CopyPart, Empty, _OWN, since_level=2)
+# These two use the stream's connection, so that their sizes include every block that was sent before them.
+LIST_AUDIT_COPIES = Method("list_audit_copies", Empty, CopyList, _OWN, since_level=2)
+SYNC_AUDIT_COPY = Method("sync_audit_copy", CopyPart, int, _OWN, since_level=2)
+# Returns the size of the copy, once that is durable. So does `SYNC_AUDIT_COPY`, whose part is empty.
 EXTEND_AUDIT_COPY = Method("extend_audit_copy", CopyPart, int, _OWN, bulk=True, since_level=2)
 RELEASE_AUDIT_COPY = Method("release_audit_copy", CopyRelease, Empty, _OWN, bulk=True, since_level=2)
 READ_RECOVERED_AUDIT = Method(
