@@ -1,18 +1,27 @@
 import asyncio
 
+import pytest
+
 from tenbridge.clock import read_clock
-from tenbridge.gateway.search.batching import BASE_INTERVAL_S, MAX_BATCH_HITS, QUEUE_DELAY_FACTOR, Batcher
+from tenbridge.gateway.search.batching import (
+    BASE_INTERVAL_S,
+    MAX_BATCH_HITS,
+    MAX_QUEUE_INTERVAL_S,
+    QUEUE_DELAY_WINDOW_S,
+    SEND_TIME_FACTOR,
+    Batcher,
+)
 from tenbridge.gateway.search.queries import Query
 from tenbridge.protocol.api import SearchRequest
 from tenbridge.protocol.search import MAX_BATCH_QUERIES
 
 
 class Recorder:
-    def __init__(self, queue_delay_s=0.0, sample_count=200):
+    def __init__(self, send_time_s=0.0, sample_count=400):
         self.batches = []
         self._batcher = Batcher(lambda queries: self.batches.append([each.request.query for each in queries]))
         for _ in range(sample_count):
-            self._batcher.record_queue_delay(queue_delay_s)
+            self._batcher.record_send_time(send_time_s)
 
     def add_query(self, text, timeout_ms=300_000, **options):
         now = read_clock()
@@ -21,7 +30,7 @@ class Recorder:
 
 def test_query_waits_only_after_another_batch_and_not_beyond_its_share_of_the_timeout():
     async def add_queries():
-        recorder = Recorder(queue_delay_s=1_000)
+        recorder = Recorder(send_time_s=1_000)
         for text in "abc":
             recorder.add_query(text)
             await asyncio.sleep(0)
@@ -33,9 +42,36 @@ def test_query_waits_only_after_another_batch_and_not_beyond_its_share_of_the_ti
     asyncio.run(add_queries())
 
 
+def test_interval_follows_the_send_time_but_not_one_outlier():
+    batcher = Recorder(send_time_s=0.002)._batcher
+    expected_s = BASE_INTERVAL_S + SEND_TIME_FACTOR * 0.002
+    assert batcher.compute_interval() == pytest.approx(expected_s)
+    batcher.record_send_time(1.0)
+    assert batcher.compute_interval() < 1.1 * expected_s
+
+
 def test_one_pause_does_not_lengthen_the_interval():
-    batcher = Recorder(queue_delay_s=0.2, sample_count=3)._batcher
-    assert QUEUE_DELAY_FACTOR * batcher._queue_delay_s < BASE_INTERVAL_S
+    batcher = Batcher(print)
+    for index in range(103):
+        batcher.record_queue_delay(0.2 * (index >= 100), index * BASE_INTERVAL_S)
+    assert batcher.compute_interval() == BASE_INTERVAL_S
+
+
+@pytest.mark.parametrize("batch_rate", [10, 50, 250])
+def test_queueing_lengthens_the_interval_promptly_and_boundedly_at_any_rate(batch_rate):
+    batcher, now = Batcher(print), 0.0
+
+    def record_delays(queue_delay_s, duration_s):
+        nonlocal now
+        for _ in range(round(duration_s * batch_rate)):
+            now += 1 / batch_rate
+            batcher.record_queue_delay(queue_delay_s, now)
+        return batcher.compute_interval()
+
+    assert record_delays(0.0, 1.0) == BASE_INTERVAL_S
+    assert record_delays(1_000, QUEUE_DELAY_WINDOW_S) > MAX_QUEUE_INTERVAL_S / 2
+    assert record_delays(1_000, 60.0) == pytest.approx(MAX_QUEUE_INTERVAL_S)
+    assert record_delays(0.0, 3 * QUEUE_DELAY_WINDOW_S) == BASE_INTERVAL_S
 
 
 def test_batches_are_bounded_and_costly_queries_share_none():

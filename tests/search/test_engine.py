@@ -368,8 +368,10 @@ def test_search_beyond_the_read_limit_fails_alone_and_names_the_cause(run_scenar
 def test_only_the_lag_of_event_loops_lengthens_the_batch_interval(run_scenario, loop_lag_s):
     async def scenario(gateway):
         answer, delays_s = gateway.answer, []
-        gateway.answer = lambda *call: replace(answer(*call), queue_delay_s=1_000, loop_lag_s=loop_lag_s)
-        gateway.engine.batcher.record_queue_delay = delays_s.append
+        gateway.answer = lambda site, request: replace(
+            answer(site, request), queue_delay_s=1_000, loop_lag_s=loop_lag_s * (site == "site-01")
+        )
+        gateway.engine.batcher.record_queue_delay = lambda delay_s, now: delays_s.append(delay_s)
         await gateway.search()
         assert delays_s == [pytest.approx(loop_lag_s, abs=LONG_TIMEOUT_MS / 1000)]
 
