@@ -5,7 +5,7 @@ import pytest
 
 from tenbridge._native import scan
 from tenbridge.index.codebook import Codebook, pad_dimension
-from tenbridge.index.hits import list_hit_rows
+from tenbridge.index.hits import join_hit_blocks, list_hit_rows
 from tenbridge.index.segment import Effort
 from tests.index.support import IndexedShards, create_snapshot, create_vectors
 
@@ -209,3 +209,15 @@ def test_inconsistent_arrays_are_refused():
         create_segment_view(codebook, 4, 0, 0, (offsets + 1, blocks, rows))
     with pytest.raises(ValueError, match="row_count=5"):
         scan.ShardView(0, 8, 5, vectors, blocks, blocks, np.zeros(6, np.uint64), blocks)
+
+
+@pytest.mark.parametrize("dimension", DIMENSIONS)
+@pytest.mark.parametrize("spread", [1, 1e-3])
+def test_exact_search_of_many_queries_equals_single_searches(dimension, spread):
+    """With the small `spread`, most scores are within the rounding error of the k-th."""
+    vectors = (create_vectors(1, dimension, 1) + spread * create_vectors(2_000, dimension, 2)) / 2
+    shards = (create_shard_view(vectors.astype(np.float16), [f"{-row % 2_000:04}" for row in range(2_000)]),)
+    queries = create_vectors(41, dimension, 3) * np.geomspace(1e-3, 1e3, 41, dtype=np.float32)[:, None]
+    queries[7] = 0
+    block = scan.search(shards, (), queries, dimension, (3,) * len(queries))[0]
+    assert block == join_hit_blocks([scan.search(shards, (), each, dimension, (3,))[0] for each in queries])

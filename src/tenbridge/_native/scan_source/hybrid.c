@@ -242,12 +242,6 @@ static void score_remaining_rows(Search *search) {
     }
 }
 
-static float compute_norm(const float *vector, size_t dimension) {
-    float sum = 0;
-    for (size_t d = 0; d < dimension; d++) sum += vector[d] * vector[d];
-    return sqrtf(sum);
-}
-
 SearchStatus rank_hybrid(const HybridIndex *index, const LexicalQuery *query, Ranking *ranking) {
     HybridWorkspace *workspace = index->workspace;
     QueryTerms *terms = &workspace->terms;

@@ -27,6 +27,8 @@ enum {
     UNIT_SCORE = 1 << 14, /* The integer centroid score of two equal unit vectors. */
     TABLE_BIAS = 32,      /* Entries are below twice this, so four add up within one byte. */
 };
+/* A tile is `float components[dimension][TILE_ROW_COUNT]`. It is scored against TILE_QUERY_COUNT queries at a time. */
+enum { TILE_ROW_COUNT = 32, TILE_QUERY_COUNT = 6 };
 static const float WEIGHT_MIN = -0.5f, WEIGHT_STEP = 1.0f / 100, SCALE_STEP = 1.0f / (255 * 255);
 
 typedef uint16_t Float16;
@@ -90,6 +92,10 @@ typedef struct {
     void (*center_vector)(const Float16 *vector, const float *mean, size_t dimension, float *output);
     void (*quantize_query)(const float *vector, size_t padded_dimension, QuantizedQuery *output);
     void (*encode_posting)(const float *vector, const float *centroid, size_t dimension, uint8_t *lane);
+    /* Fills a tile, and returns the largest norm of its vectors. */
+    float (*transpose_vectors)(const Float16 *const *vectors, size_t dimension, float *tile);
+    /* Outputs each query's best inner product in a tile. Its rounding differs from that of `score_vectors`. */
+    void (*find_best_tile_scores)(const float *tile, size_t dimension, const float *const *queries, float *best_scores);
 } Kernels;
 
 extern const Kernels portable_kernels, avx2_kernels, avx512_kernels;

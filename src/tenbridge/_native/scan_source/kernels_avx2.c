@@ -5,6 +5,7 @@
 #include <immintrin.h>
 
 #define TARGET __attribute__((target("avx2,fma,f16c")))
+#define REGISTER_BYTES 32
 #include "kernels_common.h"
 
 static bool is_supported(void) {

@@ -6,6 +6,7 @@
 
 #define TARGET \
     __attribute__((target("avx512f,avx512bw,avx512vl,avx512vbmi,avx512vbmi2,avx512vnni,fma,popcnt")))
+#define REGISTER_BYTES 64
 #include "kernels_common.h"
 
 static bool is_supported(void) {

@@ -1,6 +1,6 @@
 /* Kernels in plain C that the compiler vectorises. Each implementation includes this file after it has
- * defined TARGET, so they are compiled once per instruction set. Float vectors are zero-padded to
- * padded_dimension. */
+ * defined TARGET and REGISTER_BYTES, so they are compiled once per instruction set. Float vectors are
+ * zero-padded to padded_dimension. */
 #include <math.h>
 #include <string.h>
 
@@ -143,9 +143,52 @@ TARGET static void encode_posting(const float *vector, const float *centroid, si
     lane[(code_size + 1) * LANE_COUNT] = scale_code;
 }
 
+TARGET static float transpose_vectors(const Float16 *const *vectors, size_t dimension, float *restrict tile) {
+    float squared_norms[TILE_ROW_COUNT] = {0}, max_squared_norm = 0;
+    for (size_t d = 0; d < dimension; d++, tile += TILE_ROW_COUNT) {
+        Float16 components[TILE_ROW_COUNT];
+        for (size_t row = 0; row < TILE_ROW_COUNT; row++) components[row] = vectors[row][d];
+#pragma GCC unroll 1
+        for (size_t row = 0; row < TILE_ROW_COUNT; row++) {
+            tile[row] = convert_float16(components[row]);
+            squared_norms[row] += tile[row] * tile[row];
+        }
+    }
+    for (size_t row = 0; row < TILE_ROW_COUNT; row++) max_squared_norm = select_maximum(squared_norms[row], max_squared_norm);
+    return sqrtf(max_squared_norm);
+}
+
+/* Two registers of rows for each query: 12 sums, which fit in 16 registers and hide the latency of an addition. */
+TARGET static void find_best_tile_scores(const float *tile, size_t dimension, const float *const *queries, float *best_scores) {
+    typedef float Register __attribute__((vector_size(REGISTER_BYTES), aligned(4), may_alias));
+    typedef int32_t Mask __attribute__((vector_size(REGISTER_BYTES)));
+    enum { WIDTH = REGISTER_BYTES / sizeof(float) };
+#define SELECT_MAXIMA(left, right) (Register)((((left) > (right)) & (Mask)(left)) | (~((left) > (right)) & (Mask)(right)))
+    Register maxima[TILE_QUERY_COUNT];
+    for (size_t row = 0; row < TILE_ROW_COUNT; row += 2 * WIDTH) {
+        Register low[TILE_QUERY_COUNT] = {0}, high[TILE_QUERY_COUNT] = {0};
+        for (size_t d = 0; d < dimension; d++) {
+            const Register *values = (const Register *)(tile + d * TILE_ROW_COUNT + row);
+#pragma GCC unroll 6
+            for (size_t q = 0; q < TILE_QUERY_COUNT; q++) low[q] += values[0] * queries[q][d], high[q] += values[1] * queries[q][d];
+        }
+#pragma GCC unroll 6
+        for (size_t q = 0; q < TILE_QUERY_COUNT; q++) {
+            Register best = SELECT_MAXIMA(low[q], high[q]);
+            maxima[q] = row ? SELECT_MAXIMA(best, maxima[q]) : best;
+        }
+    }
+#undef SELECT_MAXIMA
+    for (size_t q = 0; q < TILE_QUERY_COUNT; q++) {
+        float best = maxima[q][0];
+        for (size_t lane = 1; lane < WIDTH; lane++) best = select_maximum(maxima[q][lane], best);
+        best_scores[q] = best;
+    }
+}
+
 #define DEFINE_KERNELS(name)                                                                         \
     const Kernels name##_kernels = {                                                                 \
         #name,          is_supported,          score_vectors,      score_centroids, select_lists,    \
         scan_postings,  update_lane_maxima,    find_best_score,    count_lists,     center_scores,   \
         compute_inner_product, fill_lookup_tables, convert_vector, center_vector,   quantize_query,  \
-        encode_posting}
+        encode_posting, transpose_vectors,     find_best_tile_scores}

@@ -1,5 +1,6 @@
 /* Plain C kernels for any CPU. */
 #define TARGET
+#define REGISTER_BYTES 16
 #include "kernels_common.h"
 
 static bool is_supported(void) { return true; }

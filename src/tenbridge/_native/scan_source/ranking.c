@@ -1,6 +1,11 @@
 #include "ranking.h"
 
+#include <float.h>
+
 #include "hit_block.h"
+
+/* Fewer rankings do not repay the transposition of the rows. */
+enum { MIN_TILED_RANKING_COUNT = 32 };
 
 typedef struct {
     const char *bytes;
@@ -100,10 +105,46 @@ void rank_batch(RowBatch *batch, Ranking *rankings, size_t ranking_count) {
     batch->count = 0;
 }
 
+/* Like `rank_batch` for a full batch without checksums. A matrix product finds the few rankings that a row can enter, and
+ * only those score the batch, so the hits and their scores are the same. */
+static void rank_batch_by_tiles(RowBatch *batch, Ranking *rankings, size_t ranking_count) {
+    enum { TILE_COUNT = ROW_BATCH_SIZE / TILE_ROW_COUNT };
+    size_t dimension = batch->shards[0]->dimension;
+    _Alignas(64) float tiles[TILE_COUNT][dimension * TILE_ROW_COUNT];
+    float max_norm = 0;
+    for (size_t tile = 0; tile < TILE_COUNT; tile++)
+        max_norm = select_maximum(kernels->transpose_vectors(batch->vectors + tile * TILE_ROW_COUNT, dimension, tiles[tile]), max_norm);
+    /* Twice the most by which two orders of summation can differ, for a unit query. */
+    float max_error = 2 * dimension * FLT_EPSILON * max_norm;
+    for (size_t first = 0; first < ranking_count; first += TILE_QUERY_COUNT) {
+        const float *queries[TILE_QUERY_COUNT];
+        float best_scores[TILE_COUNT][TILE_QUERY_COUNT];
+        for (size_t i = 0; i < TILE_QUERY_COUNT; i++) queries[i] = rankings[first + i < ranking_count ? first + i : first].query;
+        for (size_t tile = 0; tile < TILE_COUNT; tile++) kernels->find_best_tile_scores(tiles[tile], dimension, queries, best_scores[tile]);
+        for (size_t i = 0; i < TILE_QUERY_COUNT && first + i < ranking_count; i++) {
+            Ranking *ranking = &rankings[first + i];
+            bool has_candidate = false;
+            for (size_t tile = 0; tile < TILE_COUNT; tile++)
+                has_candidate |= best_scores[tile][i] + max_error * ranking->query_norm >= ranking->threshold;
+            if (has_candidate) batch->count = ROW_BATCH_SIZE, rank_batch(batch, ranking, 1);
+        }
+    }
+    batch->count = 0;
+}
+
+float compute_norm(const float *vector, size_t dimension) {
+    float sum = 0;
+    for (size_t d = 0; d < dimension; d++) sum += vector[d] * vector[d];
+    return sqrtf(sum);
+}
+
 void rank_rows(const Shard *shard, size_t start, Ranking *rankings, size_t ranking_count) {
     RowBatch batch;
     batch.count = 0;
     memset(batch.list_scores, 0, sizeof batch.list_scores);
+    /* Calibration searches all rows for over a thousand queries (journal/full-size-nodes.md). */
+    bool uses_tiles = !shard->checksums && ranking_count >= MIN_TILED_RANKING_COUNT;
+    for (size_t i = 0; uses_tiles && i < ranking_count; i++) rankings[i].query_norm = compute_norm(rankings[i].query, shard->dimension);
     size_t stop = shard->row_count;
     for (size_t base = start & ~(size_t)63; base < stop; base += 64) {
         uint64_t bits = 0;
@@ -116,7 +157,7 @@ void rank_rows(const Shard *shard, size_t start, Ranking *rankings, size_t ranki
         if (base < start) bits &= UINT64_MAX << (start - base);
         for (; bits; bits &= bits - 1)
             if (append_row(&batch, shard, base + __builtin_ctzll(bits)))
-                rank_batch(&batch, rankings, ranking_count);
+                (uses_tiles ? rank_batch_by_tiles : rank_batch)(&batch, rankings, ranking_count);
     }
     rank_batch(&batch, rankings, ranking_count);
 }

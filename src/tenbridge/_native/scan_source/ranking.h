@@ -33,6 +33,7 @@ typedef struct {
     size_t count, limit;
     size_t result_limit;  /* `finish_rankings` keeps this many. */
     float threshold;      /* A lower score cannot enter. */
+    float query_norm;     /* Set only while `rank_rows` uses tiles. */
     float effort_share;   /* Below 1, segments are searched in part, for an estimate of the best scores. */
     bool is_repeated;     /* The workspace's last search had only this query, and the same segments. */
     uint64_t *row_filter; /* A Bloom filter of the rows that entered: `limit` words, initially zero. */
@@ -83,6 +84,8 @@ typedef struct {
 /* Copies the next vectors of `batch` from `first` on. If one fails its checksum, sets the invalid row of `ranking`
  * and returns false. */
 bool copy_verified_vectors(const RowBatch *batch, size_t first, VerifiedVectors *verified, Ranking *ranking);
+
+float compute_norm(const float *vector, size_t dimension);
 
 /* A row may be offered again with the same score. */
 void offer_hit(Ranking *ranking, Hit hit);
