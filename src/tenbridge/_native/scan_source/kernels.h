@@ -76,10 +76,11 @@ typedef struct {
      * outputs need LANE_COUNT spare elements. */
     size_t (*scan_postings)(const ScanParameters *parameters, const uint8_t *blocks, uint32_t first,
                             uint32_t stop, uint32_t *positions, float *bounds);
+    /* Raises each query's `maxima` by the results of `score_centroids`. */
+    void (*update_lane_maxima)(const uint8_t *groups, size_t group_count, const QuantizedQuery *queries,
+                               size_t query_count, size_t padded_dimension, LaneMaxima *maxima);
 
     /* These are defined once, in kernels_common.h. */
-    void (*update_lane_maxima)(const int16_t *scores, int32_t first_group, size_t group_count,
-                               LaneMaxima *maxima);
     int16_t (*find_best_score)(const int16_t *scores, size_t list_count);
     /* Counts the scores of at least `low`. */
     size_t (*count_lists)(const int16_t *scores, size_t list_count, int16_t low);

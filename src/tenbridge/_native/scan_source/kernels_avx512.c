@@ -7,6 +7,7 @@
 #define TARGET \
     __attribute__((target("avx512f,avx512bw,avx512vl,avx512vbmi,avx512vbmi2,avx512vnni,fma,popcnt")))
 #define REGISTER_BYTES 64
+#define HAS_OWN_LANE_MAXIMA
 #include "kernels_common.h"
 
 static bool is_supported(void) {
@@ -104,6 +105,49 @@ TARGET static void score_centroids(const uint8_t *groups, size_t group_count, co
                            ahead_step);
             else score_tile(tile, 1, queries + q, 1, padded_dimension, output, score_stride, groups, 0);
             ahead += ahead_step * padded_dimension / 2;
+        }
+    }
+}
+
+/* All queries share the unpacking of a tile's nibbles, and no score is stored. Past the last group or query, a tile
+ * repeats that one, which changes no maximum. */
+TARGET static void update_lane_maxima(const uint8_t *groups, size_t group_count, const QuantizedQuery *queries,
+                                      size_t query_count, size_t padded_dimension, LaneMaxima *maxima) {
+    size_t group_size = compute_group_size(padded_dimension);
+    __m512i components[padded_dimension / 4][4], nibble = _mm512_set1_epi8(15), numbers[4];
+    __m512 steps[4];
+    for (size_t first_group = 0; first_group < group_count; first_group += 4) {
+        for (size_t g = 0; g < 4; g++) {
+            size_t number = first_group + g < group_count ? first_group + g : group_count - 1;
+            const uint8_t *group = groups + number * group_size;
+            for (size_t j = 0; j < padded_dimension / 4; j += 2, group += 4 * LANE_COUNT) {
+                __m512i values = _mm512_loadu_si512(group);
+                components[j][g] = values & nibble, components[j + 1][g] = _mm512_srli_epi16(values, 4) & nibble;
+            }
+            steps[g] = _mm512_loadu_ps(group), numbers[g] = _mm512_set1_epi32(number);
+        }
+        for (size_t first = 0; first < query_count; first += 4) {
+            size_t indexes[4];
+            __m512i sums[16];
+#pragma GCC unroll 4
+            for (size_t q = 0; q < 4; q++) indexes[q] = first + q < query_count ? first + q : query_count - 1;
+#pragma GCC unroll 16
+            for (size_t i = 0; i < 16; i++) sums[i] = _mm512_set1_epi32(queries[indexes[i / 4]].bias);
+            for (size_t j = 0; j < padded_dimension / 4; j++)
+#pragma GCC unroll 16
+                for (size_t i = 0; i < 16; i++)
+                    sums[i] = add_products(sums[i], components[j][i % 4],
+                                           _mm512_broadcastd_epi32(_mm_loadu_si32(queries[indexes[i / 4]].components + 4 * j)));
+#pragma GCC unroll 4
+            for (size_t q = 0; q < 4; q++) {
+                __m512i keys = _mm512_loadu_si512(maxima[indexes[q]].keys);
+#pragma GCC unroll 4
+                for (size_t g = 0; g < 4; g++) {
+                    __m512 cosines = _mm512_cvtepi32_ps(sums[4 * q + g]) * steps[g] * queries[indexes[q]].step;
+                    keys = _mm512_max_epi32(keys, _mm512_slli_epi32(_mm512_cvttps_epi32(cosines), 16) | numbers[g]);
+                }
+                _mm512_storeu_si512(maxima[indexes[q]].keys, keys);
+            }
         }
     }
 }

@@ -16,8 +16,9 @@ TARGET static inline float add_lanes(const Floats *sums) {
     return sum;
 }
 
-TARGET static void update_lane_maxima(const int16_t *scores, int32_t first_group, size_t group_count,
-                                      LaneMaxima *maxima) {
+#ifndef HAS_OWN_LANE_MAXIMA
+TARGET static void add_lane_scores(const int16_t *scores, int32_t first_group, size_t group_count,
+                                   LaneMaxima *maxima) {
     LaneMaxima best = *maxima;
     for (int32_t group = first_group; group_count--; group++, scores += LANE_COUNT) {
 #pragma GCC unroll 1
@@ -28,6 +29,22 @@ TARGET static void update_lane_maxima(const int16_t *scores, int32_t first_group
     }
     *maxima = best;
 }
+
+TARGET static void update_lane_maxima(const uint8_t *groups, size_t group_count, const QuantizedQuery *queries,
+                                      size_t query_count, size_t padded_dimension, LaneMaxima *maxima) {
+    enum { TILE_GROUP_COUNT = 16 };
+    _Alignas(64) int16_t scores[4][TILE_GROUP_COUNT * LANE_COUNT];
+    for (size_t group = 0; group < group_count; group += TILE_GROUP_COUNT) {
+        size_t tile_size = group_count - group < TILE_GROUP_COUNT ? group_count - group : TILE_GROUP_COUNT;
+        for (size_t first = 0; first < query_count; first += 4) {
+            size_t count = query_count - first < 4 ? query_count - first : 4;
+            kernels->score_centroids(groups + group * compute_group_size(padded_dimension), tile_size, queries + first,
+                                     count, padded_dimension, (int16_t *)scores, TILE_GROUP_COUNT * LANE_COUNT);
+            for (size_t i = 0; i < count; i++) add_lane_scores(scores[i], group, tile_size, &maxima[first + i]);
+        }
+    }
+}
+#endif
 
 TARGET static int16_t find_best_score(const int16_t *scores, size_t list_count) {
     int16_t best = INT16_MIN;

@@ -4,7 +4,7 @@
 #include "segment.h"
 
 /* A tile of the codebook is scored against a batch of vectors while it is in the L1 cache. */
-enum { VECTOR_BATCH_SIZE = 64, TILE_GROUP_COUNT = 16 };
+enum { VECTOR_BATCH_SIZE = 64 };
 static const float ORTHOGONALITY_WEIGHT = 6;
 /* Keeps the weights of two nearly parallel centroids finite. */
 static const float MAX_OVERLAP = 0.9f;
@@ -57,7 +57,6 @@ static void find_lane_maxima(const Codebook *codebook, const Float16 *vectors, s
     size_t padded_dimension = pad_dimension(codebook->dimension),
            group_count = codebook->list_count / LANE_COUNT;
     QuantizedQuery queries[VECTOR_BATCH_SIZE];
-    _Alignas(64) int16_t scores[4][TILE_GROUP_COUNT * LANE_COUNT];
     for (size_t i = 0; i < count; i++) {
         float values[MAX_DIMENSION];
         kernels->center_vector(vectors + i * codebook->dimension, codebook->mean, codebook->dimension,
@@ -65,17 +64,7 @@ static void find_lane_maxima(const Codebook *codebook, const Float16 *vectors, s
         kernels->quantize_query(values, padded_dimension, &queries[i]);
         for (size_t lane = 0; lane < LANE_COUNT; lane++) maxima[i].keys[lane] = INT32_MIN;
     }
-    for (size_t group = 0; group < group_count; group += TILE_GROUP_COUNT) {
-        size_t tile_size = group_count - group < TILE_GROUP_COUNT ? group_count - group : TILE_GROUP_COUNT;
-        for (size_t first = 0; first < count; first += 4) {
-            size_t vector_count = count - first < 4 ? count - first : 4;
-            kernels->score_centroids(codebook->groups + group * compute_group_size(padded_dimension),
-                                     tile_size, queries + first, vector_count, padded_dimension,
-                                     (int16_t *)scores, TILE_GROUP_COUNT * LANE_COUNT);
-            for (size_t i = 0; i < vector_count; i++)
-                kernels->update_lane_maxima(scores[i], group, tile_size, &maxima[first + i]);
-        }
-    }
+    kernels->update_lane_maxima(codebook->groups, group_count, queries, count, padded_dimension, maxima);
 }
 
 void assign_lists(const Codebook *codebook, const Float16 *vectors, size_t count, size_t lists_per_vector,
