@@ -157,3 +157,12 @@ def test_coordinator_adopts_the_level_of_a_record_that_its_registry_has_lost():
 def test_every_participant_must_support_the_next_level(levels, expected_blockers):
     participants = [UpgradeParticipant(f"n{index}", "node", "v", level) for index, level in enumerate(levels)]
     assert summarize_upgrade(1, participants).blockers == expected_blockers
+
+
+def test_encoding_does_not_depend_on_the_types_encoded_before():
+    messages = [[1, 2], [1, Move()], Request(), NEWER_REQUEST, {"a": None, "b": (b"", Options(True))}, Move()]
+    for _ in range(2):
+        assert list(map(compute_required_level, messages)) == [1, NEXT_LEVEL] * 3
+        bodies = list(map(encode_gated_message, messages))
+        assert msgspec.msgpack.decode(bodies[4]) == {"a": None, "b": [b"", [4, True]]}
+        assert [msgspec.msgpack.decode(body).code for body in bodies[1::2]] == [NEXT_LEVEL] * 3

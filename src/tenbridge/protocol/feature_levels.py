@@ -19,6 +19,9 @@ SUPPORTED_LEVEL = 2
 
 _CONTAINER_TYPES = (list, tuple, set, frozenset, dict)
 
+# The types seen so far that are of the first level and cannot contain anything gated.
+_ungated_types: set[type] = set()
+
 _encode = msgspec.msgpack.Encoder().encode
 _decode_extension = msgspec.msgpack.Decoder(Ext).decode
 
@@ -98,17 +101,25 @@ def _omit_unused_fields(value: Any) -> tuple[object, int]:
     msgspec encodes all fields of an array, despite `omit_defaults`, and older readers refuse them.
     """
     if isinstance(value, _CONTAINER_TYPES):
-        results = list(map(_omit_unused_fields, value.values() if isinstance(value, dict) else value))
+        elements = value.values() if isinstance(value, dict) else value
+        if _ungated_types.issuperset(map(type, elements)):
+            return value, FIRST_LEVEL
+        results = list(map(_omit_unused_fields, elements))
         items, level = [item for item, _ in results], max([FIRST_LEVEL, *(each for _, each in results)])
         return dict(zip(value, items, strict=True)) if isinstance(value, dict) else items, level
     level, fields = _describe_gates(value.__class__)
     if not fields:
+        if level == FIRST_LEVEL:
+            _ungated_types.add(value.__class__)
         return value, level
     items, config = list(msgspec.structs.astuple(value)), value.__struct_config__
     for index, field_level, default in fields:
         if field_level == FIRST_LEVEL or items[index] != default:
-            items[index], item_level = _omit_unused_fields(items[index])
-            level = max(level, field_level, item_level)
+            if field_level > level:
+                level = field_level
+            if items[index].__class__ not in _ungated_types:
+                items[index], item_level = _omit_unused_fields(items[index])
+                level = max(level, item_level)
         elif index == len(items) - 1:
             items.pop()
     if config.array_like:
@@ -134,6 +145,8 @@ def encode_gated_message(message: object) -> bytes:
     Without it, msgspec would drop unknown fields. The body carries the level, because a queued or forwarded
     body can reach another release than that of the connection on which it was sent.
     """
+    if message.__class__ in _ungated_types:
+        return _encode(message)
     content, level = _omit_unused_fields(message)
     return _encode(content if level == FIRST_LEVEL else Ext(level, _encode(content)))
 

@@ -30,6 +30,10 @@ class TlsSession:
     ) -> None:
         self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
         self.ssl_object = context.wrap_bio(self._incoming, self._outgoing, server_side, server_hostname)
+        # `SSLObject.read` and `write` only pass their arguments to this object, at the cost of a Python call.
+        unwrapped = getattr(self.ssl_object, "_sslobj", self.ssl_object)
+        self._read_plaintext: Callable[[int], bytes] = unwrapped.read
+        self._write_plaintext: Callable[[Any], int] = unwrapped.write
         self.store_bytes: Callable[[bytes | memoryview], object] = self._incoming.write
         self.is_ended = False
         self.error: ssl.SSLError | None = None
@@ -55,15 +59,17 @@ class TlsSession:
 
     def decrypt_bytes(self, expected_bytes: int = RECORD_BYTES) -> bytes:
         """Return the plaintext of all complete records, up to the end or the failure of the session."""
-        parts = []
+        parts: list[bytes] = []
         # OpenSSL allocates the requested size, and most messages are much smaller than a full record.
-        size = min(expected_bytes, RECORD_BYTES) or 1
+        size = expected_bytes if 0 < expected_bytes < RECORD_BYTES else RECORD_BYTES
         has_unread_plaintext = False
         try:
             while has_unread_plaintext or self._incoming.pending:
-                if not (part := self.ssl_object.read(size)):
+                if not (part := self._read_plaintext(size)):
                     self.is_ended = True
                     break
+                if not parts and len(part) < size and not self._incoming.pending:
+                    return part
                 parts.append(part)
                 has_unread_plaintext = len(part) == size < RECORD_BYTES
                 size = RECORD_BYTES
@@ -76,9 +82,9 @@ class TlsSession:
     def encrypt_bytes(self, plaintext: "bytes | bytearray | memoryview[Any]") -> bytes:
         """Return the records that remain to be written. Those of a large `plaintext` are written at once."""
         if len(plaintext) <= WRITE_PIECE_BYTES:
-            self.ssl_object.write(plaintext)
+            self._write_plaintext(plaintext)
             return self._outgoing.read()
         for offset in range(0, len(plaintext), WRITE_PIECE_BYTES):
-            self.ssl_object.write(plaintext[offset : offset + WRITE_PIECE_BYTES])
+            self._write_plaintext(plaintext[offset : offset + WRITE_PIECE_BYTES])
             self._write_records(self._outgoing.read())
         return b""
