@@ -43,24 +43,21 @@ def test_record_that_arrives_during_a_write_waits_for_the_next_block(tmp_path, s
     assert sum(map(chain.count_digests, chain.list_files(tmp_path))) == 2
 
 
-@pytest.mark.parametrize("idle_timeout_s", [0, 600])
-def test_urgent_record_ends_the_interval_for_all_waiting_records(tmp_path, monkeypatch, idle_timeout_s):
+def test_urgent_record_ends_the_interval_for_all_waiting_records(tmp_path, monkeypatch):
     async def write_records():
         audit, released_indexes = open_log(tmp_path), []
         add_waiter(audit, 0, released_indexes)
         await wait_until(lambda: released_indexes)
         for index in (1, 2):
             add_waiter(audit, index, released_indexes)
-        await wait_until(lambda: audit._wake_time == audit._due_time)
+        await wait_until(lambda: audit._due_timer is not None)
         assert released_indexes == read_indexes(tmp_path) == [0]
-        monkeypatch.setattr(log, "THREAD_IDLE_TIMEOUT_S", 0)
         audit.record_event("test", None, None, index=3)
         mark = audit.request_flush(is_urgent=True)
         await wait_until(lambda: released_indexes == [0, 1, 2])
         assert audit.is_durable(mark)
 
     monkeypatch.setattr(log, "GROUP_COMMIT_INTERVAL_S", 600)
-    monkeypatch.setattr(log, "THREAD_IDLE_TIMEOUT_S", idle_timeout_s)
     asyncio.run(write_records())
     assert sum(map(chain.count_digests, chain.list_files(tmp_path))) == 2
 

@@ -13,7 +13,9 @@ import weakref
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
+from types import BuiltinFunctionType
 
+from tenbridge._native.appending import AppendThread
 from tenbridge.errors import CorruptionError
 from tenbridge.files import sync_path, write_atomically
 
@@ -276,7 +278,7 @@ class _OpenFile:
     """The file that receives new blocks, and its list of digests."""
 
     def __init__(self, path: Path) -> None:
-        self.path, self.name = path, str(path)
+        self.path, self.name = path, os.fsencode(path)
         self._first_sequence = int(path.stem)
         self._descriptor, self._digests_descriptor = self._open_path(path), None
         self.inode = os.fstat(self._descriptor).st_ino
@@ -285,7 +287,8 @@ class _OpenFile:
 
     def _open_path(self, path: Path) -> int:
         descriptor = os.open(path, os.O_WRONLY)
-        weakref.finalize(self, os.close, descriptor)
+        # At the interpreter's exit, an `AppendThread` may still use the descriptor.
+        weakref.finalize(self, os.close, descriptor).atexit = False
         return descriptor
 
     def write_block(self, content: bytes, offset: int, sequence: int) -> None:
@@ -294,13 +297,30 @@ class _OpenFile:
             written_bytes += os.pwrite(self._descriptor, content[written_bytes:], offset + written_bytes)
         os.fdatasync(self._descriptor)
         if self._digests_descriptor is not None:
-            digest_offset = (sequence - self._first_sequence) * _DIGEST_BYTES
             with contextlib.suppress(OSError):
-                os.pwrite(self._digests_descriptor, content[-_DIGEST_BYTES:], digest_offset)
+                os.pwrite(self._digests_descriptor, content[-_DIGEST_BYTES:], self._locate_digest(sequence))
+
+    def start_block(self, content: bytes, offset: int, sequence: int, thread: AppendThread) -> None:
+        """`write_block` in `thread`. A replaced `os.fdatasync`, which injects disk faults, is honoured."""
+        thread.start_append(
+            self,
+            self.name,
+            self.inode,
+            self._descriptor,
+            offset,
+            content,
+            -1 if self._digests_descriptor is None else self._digests_descriptor,
+            self._locate_digest(sequence),
+            content[-_DIGEST_BYTES:],
+            None if isinstance(os.fdatasync, BuiltinFunctionType) else os.fdatasync,
+        )
+
+    def _locate_digest(self, sequence: int) -> int:
+        return (sequence - self._first_sequence) * _DIGEST_BYTES
 
 
 class ChainWriter:
-    """Blocking and not thread-safe. It never changes a complete block, nor repairs a corrupt one."""
+    """Not thread-safe. It never changes a complete block, nor repairs a corrupt one."""
 
     def __init__(self, directory: Path, max_file_bytes: int) -> None:
         directory.mkdir(mode=0o700, parents=True, exist_ok=True)
@@ -323,16 +343,33 @@ class ChainWriter:
     def append_block(self, payload: bytes, write_time: float) -> WrittenBlock:
         """Return once the block is durable. After an OSError, the next call overwrites what was written."""
         file = self._select_file(write_time)
+        block = self._frame_block(file, payload, write_time)
+        file.write_block(block.content, block.offset, self._next_sequence)
+        self.commit_block(block)
+        return block
+
+    def start_block(self, payload: bytes, write_time: float, thread: AppendThread) -> WrittenBlock | None:
+        """Start the write without blocking, or return None if it needs a new file, and so `append_block`.
+
+        Call `commit_block` once the write has succeeded.
+        """
+        if self._file is None or self._is_rotation_due(write_time):
+            return None
+        block = self._frame_block(self._file, payload, write_time)
+        self._file.start_block(block.content, block.offset, self._next_sequence, thread)
+        return block
+
+    def commit_block(self, block: WrittenBlock) -> None:
+        self._file_bytes = block.end_offset
+        self._next_sequence += 1
+        self._digest = block.content[-_DIGEST_BYTES:]
+
+    def _frame_block(self, file: _OpenFile, payload: bytes, write_time: float) -> WrittenBlock:
         content = _HEADER.pack(self._next_sequence, write_time, len(payload), self._digest) + payload
         digest = hashlib.sha256(content).digest()
         if not self._file_bytes:
             self._file_id = format_file_id(file.path, digest)
-        block = WrittenBlock(file.path, self._file_id, self._file_bytes, content + digest)
-        file.write_block(block.content, block.offset, self._next_sequence)
-        self._file_bytes = block.end_offset
-        self._next_sequence += 1
-        self._digest = digest
-        return block
+        return WrittenBlock(file.path, self._file_id, self._file_bytes, content + digest)
 
     def _select_file(self, write_time: float) -> _OpenFile:
         """The open file is checked before each block, because it may have been removed, cut or replaced."""
@@ -361,8 +398,10 @@ class ChainWriter:
         if file_bytes < self._file_bytes:
             # A write at the former end would fill the lost part with zeros.
             return True
-        is_due = self._file_bytes >= self._max_file_bytes or write_time - self._file_time >= MAX_FILE_AGE_S
-        return is_due and file_bytes == self._file_bytes
+        return self._is_rotation_due(write_time) and file_bytes == self._file_bytes
+
+    def _is_rotation_due(self, write_time: float) -> bool:
+        return self._file_bytes >= self._max_file_bytes or write_time - self._file_time >= MAX_FILE_AGE_S
 
     def _recover_chain(self) -> None:
         self._next_sequence = 0

@@ -5,22 +5,19 @@ No record is dropped. Instead, while records cannot be written, the process refu
 
 import asyncio
 import contextlib
-import errno
 import fcntl
 import logging
 import math
 import os
-import queue
-import threading
 import time
 from abc import ABC, abstractmethod
 from collections.abc import AsyncIterator, Callable
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
 import msgspec
 
+from tenbridge.audit.background_writer import BackgroundWriter
 from tenbridge.audit.chain import ChainWriter, WrittenBlock
 from tenbridge.audit.directories import describe_former_logs, record_directory
 from tenbridge.audit.reading import PageStarts, read_chunk
@@ -37,10 +34,8 @@ from tenbridge.service import TaskSet
 logger = logging.getLogger(__name__)
 
 FLUSH_INTERVAL_S = 1.0
-# A record that is not urgent waits this long after the start of a block, which costs about 0.4 ms of CPU.
+# A record that is not urgent waits this long after the start of a block, since each costs a sync and a copy.
 GROUP_COMMIT_INTERVAL_S = 0.005
-# Waking the writer thread costs less than submitting it again.
-THREAD_IDLE_TIMEOUT_S = 0.05
 RETENTION_INTERVAL_S = 60.0
 # A write that takes longer counts as failed until it ends.
 WRITE_TIMEOUT_S = 30.0
@@ -139,8 +134,6 @@ class AuditRecorder(ABC):
 class AuditLog(AuditRecorder):
     """Use it inside `async with audit.run_writer()`."""
 
-    _loop: asyncio.AbstractEventLoop
-
     def __init__(self, config: SiteProcessConfig) -> None:
         super().__init__(config.name)
         self.directory = config.audit.directory or config.data_directory / "audit"
@@ -150,14 +143,11 @@ class AuditLog(AuditRecorder):
         self.is_archive_overdue = False
         self._read_lock = asyncio.Lock()
         self._page_starts = PageStarts()
-        # Searches wait for the writes, which therefore must not queue behind other threads' work.
-        self._executor = ThreadPoolExecutor(1, "audit")
-        # Guards the pending records and the state below, which the event loop shares with that thread.
-        self._lock = threading.Lock()
-        self._is_thread_running = False
-        self._wake_signals: queue.SimpleQueue[None] = queue.SimpleQueue()
-        # When the next block must start, and when the thread reads that value without a signal.
-        self._due_time, self._wake_time = math.inf, 0.0
+        self._background_writer = BackgroundWriter(self._writer, self._finish_write)
+        # When the next block must start. The timer for that is set only while no write is in progress.
+        self._due_time = math.inf
+        self._due_timer: asyncio.TimerHandle | None = None
+        self._started_bytes = 0
         # A mark is a count of the records since the start.
         self._last_mark = self._started_mark = self._durable_mark = 0
         self._write_start_time = math.inf
@@ -180,13 +170,12 @@ class AuditLog(AuditRecorder):
         return has_recent_stall or self._write_start_time < threshold_time
 
     def append_records(self, content: bytes, record_count: int = 1, refused_count: int = 0) -> None:
-        with self._lock:
-            super().append_records(content, record_count, refused_count)
-            self._last_mark += record_count
+        super().append_records(content, record_count, refused_count)
+        self._last_mark += record_count
 
     async def flush(self) -> None:
         """A cancelled call still completes its write."""
-        if not self.is_durable(mark := self.request_flush(is_urgent=True)):
+        if (mark := self.request_flush(is_urgent=True)) > self._durable_mark:
             future = asyncio.get_running_loop().create_future()
             self._flushes.append((mark, future))
             await future
@@ -197,21 +186,18 @@ class AuditLog(AuditRecorder):
         Their block waits only for the write in progress if `is_urgent`, and otherwise also for
         `GROUP_COMMIT_INTERVAL_S` from the previous block's start.
         """
-        with self._lock:
-            due_time = 0.0 if is_urgent else self._interval_end_time
-            if due_time < self._due_time and self._last_mark > self._started_mark:
-                self._due_time, self._loop = due_time, asyncio.get_running_loop()
-                if not self._is_thread_running:
-                    self._is_thread_running = True
-                    self._executor.submit(self._write_blocks)
-                    self._schedule_write_check(read_clock())
-                elif due_time < self._wake_time:
-                    self._wake_time = 0.0
-                    self._wake_signals.put(None)
-            return self._last_mark
+        due_time = 0.0 if is_urgent else self._interval_end_time
+        if due_time < self._due_time and self._last_mark > self._started_mark:
+            self._due_time = due_time
+            if self._write_start_time == math.inf:
+                self._schedule_write()
+        return self._last_mark
 
     def is_durable(self, mark: int) -> bool:
-        return mark <= self._durable_mark
+        """A lagging event loop can ask before it has read the result of a finished write."""
+        return mark <= self._durable_mark or (
+            mark <= self._started_mark and self._background_writer.has_succeeded()
+        )
 
     def estimate_flush_time(self, is_urgent: bool) -> float:
         """Return how long a record waits if it has just missed a block, while the disk is not slow."""
@@ -298,85 +284,53 @@ class AuditLog(AuditRecorder):
             logger.error("refusing requests until the audit log can be written: %s", cause)
         self.write_failure = cause
 
-    def _write_blocks(self) -> None:
-        """Runs in the thread, and ends after `THREAD_IDLE_TIMEOUT_S` without a request."""
-        record_count, end_time = 0, read_clock() + THREAD_IDLE_TIMEOUT_S
-        while True:
-            with self._lock:
-                now, wake_time = read_clock(), self._due_time
-                if wake_time == math.inf:
-                    if now >= end_time:
-                        self._is_thread_running, self._wake_time = False, 0.0
-                        return
-                    # After a block with several records, a further request is likely, and needs no signal.
-                    is_busy = record_count > 1 and now < self._interval_end_time
-                    wake_time = self._interval_end_time if is_busy else end_time
-                self._wake_time = wake_time if wake_time > now else 0.0
-            if wake_time > now:
-                with contextlib.suppress(queue.Empty):
-                    self._wake_signals.get(timeout=wake_time - now)
-            else:
-                record_count = self._write_block()
-                end_time = read_clock() + THREAD_IDLE_TIMEOUT_S
+    def _schedule_write(self) -> None:
+        if self._due_timer is not None:
+            self._due_timer.cancel()
+        if (delay_s := self._due_time - read_clock()) > 0:
+            self._due_timer = asyncio.get_running_loop().call_later(delay_s, self._start_write)
+        else:
+            self._start_write()
 
-    def _write_block(self) -> int:
-        """Write the pending records, and return their number."""
-        with self._lock:
-            self._write_start_time = start_time = read_clock()
-            self._due_time, self._interval_end_time = math.inf, start_time + GROUP_COMMIT_INTERVAL_S
-            self._started_mark = mark = self._last_mark
-            record_count, byte_count = self._pending_count, len(self._pending)
-            # A MessagePack array32 header, followed by the encoded records.
-            payload = b"\xdd" + record_count.to_bytes(4) + self._pending
-        block = error = None
-        try:
-            if record_count:
-                block = self._writer.append_block(payload, time.time())
-        except Exception as failure:
-            error = failure if isinstance(failure, OSError) else OSError(errno.EIO, repr(failure))
-        self._write_start_time, duration_s = math.inf, read_clock() - start_time
-        with self._lock:
-            if error is None:
-                del self._pending[:byte_count]
-                self._pending_count -= record_count
-                self._durable_mark = mark
-            self._started_mark = self._durable_mark
-        # The event loop raises RuntimeError once it is closed.
-        with contextlib.suppress(RuntimeError):
-            self._loop.call_soon_threadsafe(self._finish_write, mark, block, error, duration_s)
-        return record_count
+    def _start_write(self) -> None:
+        self._write_start_time = now = read_clock()
+        self._due_time, self._due_timer = math.inf, None
+        self._interval_end_time = now + GROUP_COMMIT_INTERVAL_S
+        self._started_mark, self._started_bytes = self._last_mark, len(self._pending)
+        # A MessagePack array32 header, followed by the encoded records.
+        self._background_writer.start_write(b"\xdd" + self._pending_count.to_bytes(4) + self._pending)
+        self._timer.schedule_call(now + WRITE_TIMEOUT_S)
 
-    def _finish_write(
-        self, mark: int, block: WrittenBlock | None, error: OSError | None, duration_s: float
-    ) -> None:
+    def _finish_write(self, result: WrittenBlock | OSError, duration_s: float) -> None:
+        mark, self._write_start_time = self._started_mark, math.inf
         # A single slow write predicts nothing.
         self.record_delay_s, self._last_write_s = 2 * min(duration_s, self._last_write_s), duration_s
         self._typical_write_s += _SMOOTHING * (min(duration_s, MAX_TYPICAL_WRITE_S) - self._typical_write_s)
         if duration_s > STALL_DURATION_S:
             self._stall_end_time = read_clock()
-        if error is not None:
-            self._report_failure(error.strerror or type(error).__name__)
+        if isinstance(result, OSError):
+            self._started_mark = self._durable_mark
+            self._report_failure(result.strerror or type(result).__name__)
         else:
-            self.write_failure = None
+            del self._pending[: self._started_bytes]
+            self._pending_count -= mark - self._durable_mark
+            self._durable_mark, self.write_failure, self.last_block = mark, None, result
             if self._refused_count:
                 self.record_event("requests_refused", None, None, request_count=self._refused_count)
                 self._refused_count = 0
+        # The next sync overlaps the responses that this one releases.
+        if self._due_time != math.inf:
+            self._schedule_write()
         with self.release_context:
-            if block is not None:
-                self.last_block = block
-                self.on_block(block)
+            if isinstance(result, WrittenBlock):
+                self.on_block(result)
             while self._flushes and self._flushes[0][0] <= mark:
                 if not (future := self._flushes.pop(0)[1]).done():
-                    future.set_result(None) if error is None else future.set_exception(error)
+                    future.set_exception(result) if isinstance(result, OSError) else future.set_result(None)
             self._waiters.release_waiters(mark)
 
     def _check_write_timeout(self, now: float) -> None:
         if now - self._write_start_time >= WRITE_TIMEOUT_S:
             self._report_failure(f"a write has taken over {WRITE_TIMEOUT_S:g} s")
-        if self._is_thread_running:
-            self._schedule_write_check(now)
-
-    def _schedule_write_check(self, now: float) -> None:
-        """Check again when the write in progress, or one that starts now, could have timed out."""
-        due_time = min(self._write_start_time, now) + WRITE_TIMEOUT_S
-        self._timer.schedule_call(due_time if due_time > now else now + WRITE_TIMEOUT_S)
+        else:
+            self._timer.schedule_call(self._write_start_time + WRITE_TIMEOUT_S)
