@@ -4,11 +4,13 @@ import hashlib
 import json
 import shutil
 from collections import Counter
+from functools import partial
 
 import pytest
 
 from tenbridge.audit import chain, copy_store
 from tenbridge.audit.copy_store import CopyStore
+from tenbridge.audit.copying import compute_ring_distance
 from tenbridge.audit.retention import archive_files, enforce_retention, is_deleted_by_retention
 from tenbridge.config import AuditConfig
 from tenbridge.errors import UnavailableError
@@ -223,6 +225,12 @@ def test_copy_takes_no_block_after_a_gap_and_none_on_a_full_disk(store, tmp_path
     monkeypatch.setattr(copy_store, "MIN_FREE_BYTES", 1 << 62)
     with pytest.raises(UnavailableError, match="free"):
         store.extend_copy("owner", CopyPart(part.file_id, size, b"block"))
+
+
+@pytest.mark.parametrize("node_count", [2, 3, 9])
+def test_each_node_is_the_preferred_holder_of_one_other_node(node_count):
+    names = {f"{SITE}-node-{index}" for index in range(node_count)}
+    assert {min(names - {name}, key=partial(compute_ring_distance, name)) for name in names} == names
 
 
 def test_only_contiguous_parts_of_one_file_are_merged():

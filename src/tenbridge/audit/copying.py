@@ -128,7 +128,7 @@ class AuditCopier:
             return (
                 peer not in self._site.serving_peers,
                 is_same_host,
-                zlib.crc32(f"{peer.name} {self._name}".encode()),
+                compute_ring_distance(self._name, peer.name),
             )
 
         await asyncio.gather(*map(call_node, peers))
@@ -196,6 +196,11 @@ class AuditCopier:
                 release = await asyncio.to_thread(_create_release, self._directory, file_id, copy_bytes)
                 with suppress(TenbridgeError):
                     await peer.call(methods.RELEASE_AUDIT_COPY, release, RELEASE_TIMEOUT_S)
+
+
+def compute_ring_distance(owner: str, holder: str) -> int:
+    """Each owner prefers its successor on a hash ring, so no node holds the copies of two other nodes."""
+    return (zlib.crc32(holder.encode()) - zlib.crc32(owner.encode())) % 2**32
 
 
 def _measure_final_files(directory: Path, live_path: Path) -> dict[str, int]:
