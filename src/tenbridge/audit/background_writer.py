@@ -11,7 +11,7 @@ import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
-from tenbridge._native.appending import STATUS_FILE_CHANGED, AppendThread
+from tenbridge._native import appending
 from tenbridge.audit.chain import ChainWriter, WrittenBlock
 from tenbridge.clock import read_clock
 
@@ -29,7 +29,7 @@ class BackgroundWriter:
         self, chain: ChainWriter, on_finish: Callable[[WrittenBlock | OSError, float], None]
     ) -> None:
         self._chain, self._on_finish = chain, on_finish
-        self._thread = AppendThread()
+        self._thread = appending.AppendThread()
         # Searches wait for the writes, which therefore must not queue behind other threads' work.
         self._executor = ThreadPoolExecutor(1, "audit")
         self._executor_result: tuple[WrittenBlock | OSError, float] | None = None
@@ -67,7 +67,7 @@ class BackgroundWriter:
     def _report_result(self) -> None:
         if (thread_result := self._thread.finish_append()) is not None:
             status, duration_s = thread_result
-            if status == STATUS_FILE_CHANGED:
+            if status == appending.STATUS_FILE_CHANGED:
                 self._executor.submit(self._write_in_executor)
             elif status:
                 self._on_finish(OSError(status, os.strerror(status)), duration_s)

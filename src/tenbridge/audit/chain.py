@@ -15,7 +15,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from types import BuiltinFunctionType
 
-from tenbridge._native.appending import AppendThread
+from tenbridge._native import appending
 from tenbridge.errors import CorruptionError
 from tenbridge.files import sync_path, write_atomically
 
@@ -300,7 +300,7 @@ class _OpenFile:
             with contextlib.suppress(OSError):
                 os.pwrite(self._digests_descriptor, content[-_DIGEST_BYTES:], self._locate_digest(sequence))
 
-    def start_block(self, content: bytes, offset: int, sequence: int, thread: AppendThread) -> None:
+    def start_block(self, content: bytes, offset: int, sequence: int, thread: appending.AppendThread) -> None:
         """`write_block` in `thread`. A replaced `os.fdatasync`, which injects disk faults, is honoured."""
         thread.start_append(
             self,
@@ -348,7 +348,9 @@ class ChainWriter:
         self.commit_block(block)
         return block
 
-    def start_block(self, payload: bytes, write_time: float, thread: AppendThread) -> WrittenBlock | None:
+    def start_block(
+        self, payload: bytes, write_time: float, thread: appending.AppendThread
+    ) -> WrittenBlock | None:
         """Start the write without blocking, or return None if it needs a new file, and so `append_block`.
 
         Call `commit_block` once the write has succeeded.
