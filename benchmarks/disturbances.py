@@ -1,7 +1,7 @@
 """One bank's costly but legal work, to run beside `benchmarks.run` on a prepared cluster.
 
-Writes are saved in `--history-directory`. Make that a sibling of the run directories before a run is
-evaluated, so that its answers are checked against them too.
+Writes are saved in `--history-directory`. Make that a sibling of the run directories between the window's end
+and its evaluation, so that the answers are checked against them too.
 """
 
 import argparse
@@ -85,7 +85,7 @@ class Disturbance:
             if not response.missing_sites:
                 missed_accounts.extend(account for account in known if holders[account] not in hits)
 
-        with self._open_client(self._site, "analyst") as client, ThreadPoolExecutor(8) as executor:
+        with self._open_client(self._site, "analyst") as client, ThreadPoolExecutor(32) as executor:
             start_time = time.monotonic()
             watches = list(executor.map(lambda search: client.create_watch(**search), searches))
             print(f"created {len(watches):,} watches in {time.monotonic() - start_time:.0f} s", flush=True)
