@@ -23,6 +23,7 @@ _finished_write_seconds = 0.0
 _write_start_times: dict[object, float] = {}
 
 _FALLOC_FL_KEEP_SIZE, _FALLOC_FL_PUNCH_HOLE = 1, 2
+_SYNC_FILE_RANGE_WRITE = 2
 _libc = ctypes.CDLL(None, use_errno=True)
 
 
@@ -66,6 +67,11 @@ def punch_hole(descriptor: int, offset: int, size: int) -> None:
     status = _libc.fallocate(descriptor, mode, ctypes.c_int64(offset), ctypes.c_int64(size))
     if status and (code := ctypes.get_errno()) != errno.EOPNOTSUPP:
         raise OSError(code, os.strerror(code))
+
+
+def start_writeback(descriptor: int, offset: int, size: int) -> None:
+    """Send a range's dirty pages to the disk without waiting. Only a later sync reports their errors."""
+    _libc.sync_file_range(descriptor, ctypes.c_int64(offset), ctypes.c_int64(size), _SYNC_FILE_RANGE_WRITE)
 
 
 def list_matching_paths(directory: Path, name_regex: str) -> list[Path]:

@@ -63,7 +63,7 @@ class Node:
             call=lambda method, request, timeout_s: nodes[peer_name].handler(identity, request)
         )
         tasks = Mock(spawn=lambda coroutine, _: asyncio.create_task(coroutine))
-        self.backfill = Backfill(network, shards, embedder, tasks)
+        self.backfill = Backfill(network, shards, embedder, Mock(is_due=lambda _: False), tasks)
 
     async def embed_rows(self, replica, sha256, rows):
         async with self._worker_lock:

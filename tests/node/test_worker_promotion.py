@@ -86,7 +86,7 @@ def test_running_build_restarts_at_normal_priority_once_it_is_urgent(worker_pids
 )
 def test_requested_or_late_erasure_is_urgent(is_requested, remaining_s, expected):
     shards, indexes = Mock(indexes={"sha256": "index"}, get_index=lambda _: "index"), AsyncMock()
-    eraser = Eraser(shards, AsyncMock(), indexes, Mock(), Mock(), Path())
+    eraser = Eraser(shards, AsyncMock(), indexes, Mock(), Mock(), Mock(), Path())
     eraser.is_urgent, eraser.backup_deadline = is_requested, read_clock() + remaining_s
     asyncio.run(eraser._erase_vectors([]))
     _, is_urgent = indexes.purge_segments.await_args.args

@@ -18,7 +18,7 @@ from numpy.typing import NDArray
 
 from tenbridge._native import columns, scan
 from tenbridge.errors import InvalidRequestError
-from tenbridge.files import punch_hole, sync_path
+from tenbridge.files import punch_hole, start_writeback, sync_path
 from tenbridge.index.bitmaps import (
     MAX_INTEGER_BITS,
     Bitmap,
@@ -64,6 +64,24 @@ def map_vectors(path: Path, dimension: int) -> NDArray[np.float16]:
 def compute_checksums(vectors: NDArray[np.float16], rows: NDArray[np.int64] | int) -> NDArray[np.uint32]:
     """`rows` has the row of each vector, or is the first of consecutive rows."""
     return np.frombuffer(scan.compute_checksums(vectors, 2 * vectors.shape[1], rows), np.uint32)
+
+
+def write_uncommitted_vectors(
+    path: Path, rows: NDArray[np.int64], vectors: NDArray[np.float16]
+) -> NDArray[np.uint32]:
+    """Another process's write of ascending, reserved `rows`. Return the checksums for `commit_vectors`."""
+    if not np.isfinite(vectors).all():
+        raise InvalidRequestError(f"vectors for path={path}: a component is not finite")
+    row_bytes = 2 * vectors.shape[1]
+    mapped_vectors = map_vectors(path, vectors.shape[1])
+    with path.open("r+b", buffering=0) as file:
+        for first_row, run in _split_runs(rows):
+            # A read fault allocates a huge page, and a write does not.
+            touch_pages(mapped_vectors[first_row:][: run.stop - run.start])
+            _write_fully(file.fileno(), vectors[run].tobytes(), first_row * row_bytes)
+        # The periodic sync would otherwise queue many megabytes before the logs' flushes.
+        start_writeback(file.fileno(), int(rows[0]) * row_bytes, int(rows[-1] + 1 - rows[0]) * row_bytes)
+    return compute_checksums(vectors, rows)
 
 
 class VectorReader:
@@ -139,6 +157,20 @@ class VectorColumn:
             self._prefetched_pages.add(next_page)
             content = self._vectors.reshape(-1).view(np.uint8)
             prefetch_pages(content[next_page * HUGE_PAGE_BYTES :][: mmap.PAGESIZE])
+
+    def commit_vectors(self, snapshot: RowSnapshot, start: int, checksums: NDArray[np.uint32]) -> int:
+        """Make the missing rows from `start` on present, unless their checksum is 0. Return their number."""
+        offset, stop = start & 7, start + len(checksums)
+        byte_range = slice(start >> 3, (stop + 7) >> 3)
+        bits = np.unpackbits(snapshot.liveness[byte_range] & ~self._presence[byte_range], bitorder="little")
+        bits[:offset] = bits[offset + len(checksums) :] = 0
+        is_new = bits[offset : offset + len(checksums)].view(np.bool_)
+        is_new &= checksums != 0
+        stored = np.where(is_new, checksums, self._checksums[start:stop])
+        _write_fully(self._checksum_file, stored.tobytes(), start * _CHECKSUM_BYTES)
+        self._checksums[start:stop] = stored
+        self._presence[byte_range] |= np.packbits(bits, bitorder="little")
+        return int(np.count_nonzero(is_new))
 
     def _check_shape(self, vectors: NDArray[np.float16], row_count: int) -> None:
         if vectors.shape != (row_count, self._dimension) or vectors.dtype.type is not np.float16:

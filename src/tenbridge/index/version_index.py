@@ -172,6 +172,13 @@ class VersionIndex:
         self._columns[shard].write_vectors(rows, vectors)
         self._last_write_time, self.has_unsynced_writes = read_clock(), True
 
+    def commit_vectors(
+        self, shard: int, snapshot: RowSnapshot, start: int, checksums: NDArray[np.uint32]
+    ) -> int:
+        """Add the rows of `write_uncommitted_vectors` that are still missing, and return their number."""
+        self._last_write_time, self.has_unsynced_writes = read_clock(), True
+        return self._columns[shard].commit_vectors(snapshot, start, checksums)
+
     def reserve_rows(self, shard: int, row_count: int) -> None:
         self._columns[shard].reserve_rows(row_count)
 

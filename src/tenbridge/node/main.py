@@ -14,6 +14,7 @@ from tenbridge.errors import ConfigurationError
 from tenbridge.node.builds.assignments import AssignmentSharing
 from tenbridge.node.builds.backfill import Backfill
 from tenbridge.node.builds.embedding import RowEmbedder
+from tenbridge.node.builds.local_backfill import LocalBackfill
 from tenbridge.node.builds.samples import SiteSampler
 from tenbridge.node.builds.segment_sharing import SegmentSharing
 from tenbridge.node.builds.segments import IndexMaintenance
@@ -148,16 +149,17 @@ async def _run_services(
     ClockExchange(network, shards, level_file, directory, tasks)
     control = SiteControl(network, shards, models, verifier, loss_guard, tasks)
     embedder = RowEmbedder(network, shards, models, worker, directory, settings, budget)
-    backfill = Backfill(network, shards, embedder, tasks)
     sharing = SegmentSharing(
         network, shards, slots.directory, budget.create_pacer(settings.rollout_timeout_s)
     )
+    local_backfill = LocalBackfill(shards, slots, embedder, worker, sharing, budget, tasks)
+    backfill = Backfill(network, shards, embedder, local_backfill, tasks)
     health = NodeHealth(shards, slots, backfill, worker, tasks)
     sharing.is_build_stalled = health.is_build_stalled
     sharing.is_machine_slow = StolenTimeMeter(tasks).is_machine_slow
     assignments = AssignmentSharing(network, shards, slots.directory, worker)
     indexes = IndexMaintenance(shards, models, sampler, worker, sharing, assignments, tasks)
-    eraser = Eraser(shards, slots, indexes, terms, sharing, directory)
+    eraser = Eraser(shards, slots, indexes, terms, sharing, local_backfill, directory)
     erasure = ErasureService(
         network, shards, hosting, eraser, audit, directory, settings.erasure_deadline_s, tasks
     )

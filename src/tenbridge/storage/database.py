@@ -21,7 +21,7 @@ from rocksdict import (
     WriteOptions,
 )
 
-from tenbridge.errors import DatabaseCorruptionError
+from tenbridge.errors import DatabaseCorruptionError, UnavailableError
 from tenbridge.files import list_matching_paths, sync_path
 
 logger = logging.getLogger(__name__)
@@ -31,6 +31,7 @@ ItemT = TypeVar("ItemT")
 WRITE_BUFFER_BYTES = 32 * 1024 * 1024
 SCAN_SLICE_S = 0.0003
 
+_FOREIGN_OPEN_ATTEMPTS = 4
 _CORRUPTION_MARKER = "CORRUPT"
 _QUARANTINE_REGEX = r"corrupt-\d+"
 
@@ -107,6 +108,22 @@ def open_database(directory: Path, *, read_only: bool = False) -> Rdict:
     write_options.disable_wal = True  # type: ignore[method-assign,assignment]
     database.set_write_options(write_options)
     return database
+
+
+def open_foreign_database(directory: Path) -> Rdict:
+    """Open the flushed state of a database that another process writes, and keep its files open.
+
+    That process can remove a file at any time, so a failure is repeated and does not indicate corruption.
+    """
+    message = "it does not exist"
+    for _ in range(_FOREIGN_OPEN_ATTEMPTS):
+        # rocksdict would create the directory.
+        if directory.is_dir():
+            try:
+                return open_database(directory, read_only=True)
+            except Exception as error:
+                message = str(error)
+    raise UnavailableError(f"could not open database {directory}: {message}")
 
 
 def copy_database(database: Rdict, directory: Path) -> None:

@@ -30,6 +30,7 @@ from tenbridge.storage.database import (
     DatabaseDirectory,
     copy_database,
     open_database,
+    open_foreign_database,
     pace_iteration,
     read_floor_entry,
     scan_prefix,
@@ -149,6 +150,17 @@ def scan_row_ids(shard_directory: Path) -> Iterator[bytes]:
             with suppress(CorruptionError), translate_errors(path, is_opening=True):
                 for _, ids in scan_prefix(open_database(path, read_only=True), _IDS):
                     yield from filter(None, msgspec.msgpack.decode(ids))
+
+
+def scan_flushed_records(directory: Path, start: int, stop: int) -> Iterator[tuple[int, bytes]]:
+    """Yield the rows in [start, stop) with their records, as of the last flush of another process's database.
+
+    Rows that have died since may be among them. An iterator reads ahead, which separate reads would not.
+    """
+    for key, record in scan_prefix(open_foreign_database(directory), _RECORD, _pack_number(start)):
+        if (row := int.from_bytes(key)) >= stop:
+            return
+        yield row, record
 
 
 def list_live_ids_before_upgrade(shard_directory: Path, marker: bytes) -> list[bytes] | None:

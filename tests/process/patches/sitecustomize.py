@@ -26,6 +26,33 @@ def shorten_key_epochs():
     write_keys.KEY_LIFETIME_S = 0.3
 
 
+def embed_locally():
+    """A node embeds a small new version itself, also without searches and when it lags behind its peers."""
+    if "tenbridge.node" in sys.orig_argv:
+        from tenbridge.node.builds import local_backfill
+
+        local_backfill.MIN_BUSY_SEARCH_RATE = local_backfill.MIN_DONE_SHARE = 0
+        local_backfill.JOB_ROWS = 100
+
+
+def hold_vector_writes():
+    """A worker writes no vectors while its node has a file `hold-vectors`, and creates `vectors-held`."""
+    if "tenbridge.node.worker.main" in sys.orig_argv:
+        from tenbridge.node.worker import stored_rows
+
+        write_vectors = stored_rows.write_uncommitted_vectors
+
+        def write_when_released(path, rows, vectors):
+            while (path.parents[2] / "hold-vectors").exists():
+                (path.parents[2] / "vectors-held").touch()
+                # The node reports a worker that uses no CPU time as stalled.
+                sum(range(20_000))
+                time.sleep(0.01)
+            return write_vectors(path, rows, vectors)
+
+        stored_rows.write_uncommitted_vectors = write_when_released
+
+
 def delay_parent_scan():
     """Listing a shard's legacy chunks outlasts one attempt to end its recovery, as with millions of them."""
     from tenbridge.node.documents import restore, revived_chunks

@@ -4,7 +4,8 @@ A shard's rows form blocks, and its replicas own the blocks in rotation. A repli
 the vectors; the owner copies them from any peer that has them, and embeds the rest. When the owner does not
 answer or has stalled, the next replica in the rotation takes over. A replica that has finished its own blocks
 embeds those of a slower owner from the last one backwards, and that owner later copies them. The same steps
-serve a new version, a late site, a rollback, an empty disk and a corrupt file.
+serve a new version, a late site, a rollback, an empty disk and a corrupt file. While searches arrive,
+`LocalBackfill` first embeds most rows of a new version.
 
 No coroutine keeps an index in a variable. A traceback's reference cycle would keep its files mapped, and
 so on disk, long after the version has been retired.
@@ -22,6 +23,7 @@ from numpy.typing import NDArray
 from tenbridge.clock import read_clock
 from tenbridge.errors import TenbridgeError, VersionNotReadyError
 from tenbridge.node.builds.embedding import JOBS_IN_FLIGHT, RowEmbedder
+from tenbridge.node.builds.local_backfill import LocalBackfill
 from tenbridge.node.state.shards import LocalShards, ShardReplica
 from tenbridge.protocol.method import Identity
 from tenbridge.protocol.site import GET_VECTORS, VectorReply, VectorRequest
@@ -70,11 +72,19 @@ class _OwnerBlocks:
 
 
 class Backfill:
-    def __init__(self, network: Network, shards: LocalShards, embedder: RowEmbedder, tasks: TaskSet) -> None:
+    def __init__(
+        self,
+        network: Network,
+        shards: LocalShards,
+        embedder: RowEmbedder,
+        local: LocalBackfill,
+        tasks: TaskSet,
+    ) -> None:
         self.problem: str | None = None
         self._network = network
         self._shards = shards
         self._embedder = embedder
+        self._local = local
         self._tasks = tasks
         self._build: tuple[str, asyncio.Task[None]] | None = None
         self._owned_blocks: dict[tuple[int, str, int], asyncio.Task[None]] = {}
@@ -111,7 +121,8 @@ class Backfill:
         model = next((model for model in candidates if self._find_incomplete_replicas(model)), None)
         if self._build is not None:
             sha256, task = self._build
-            if not task.done() and model is not None and model.sha256 == sha256:
+            is_running = not task.done() and model is not None and model.sha256 == sha256
+            if is_running and (self.problem is not None or not self._local.is_due(sha256)):
                 return
             task.cancel()
         if model is None:
@@ -140,6 +151,9 @@ class Backfill:
             missing_count = self._count_missing_rows(model, replicas)
             self._embedder.check_disk_space(missing_count * (2 * model.dimension + OVERHEAD_BYTES_PER_ROW))
             self.problem = None
+            if self._local.is_due(model.sha256):
+                await self._local.fill_index(model.sha256)
+                replicas = self._find_incomplete_replicas(model)
             async with asyncio.TaskGroup() as group:
                 owner_semaphores = defaultdict[str, asyncio.Semaphore](
                     partial(asyncio.Semaphore, BLOCKS_PER_OWNER)
@@ -287,7 +301,5 @@ class Backfill:
         if len(rows) < len(live_rows):
             self._shards.discard_corrupt_vectors(request.sha256, request.shard, start, stop)
         reply = VectorReply(rows.tobytes(), vectors.tobytes())
-        # An incoming node, or one that lacks the active version, has no searches that would limit its budget.
-        if caller.name not in replica.members or self._shards.is_active(request.sha256):
-            await self._embedder.pace_rows(len(rows), vectors.nbytes)
+        await self._embedder.pace_rows(len(rows), vectors.nbytes)
         return reply

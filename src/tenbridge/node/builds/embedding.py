@@ -86,6 +86,10 @@ class RowEmbedder:
         """Whether the worker uses CPU time while a call of `embed_rows` has its weights."""
         return self._running_call_count > 0 and self._worker.is_computing
 
+    @property
+    def has_rate_limit(self) -> bool:
+        return min(self._site_rate_limit, self._node_rate_limit) < math.inf
+
     def check_disk_space(self, required_bytes: int = 0) -> None:
         free_bytes = shutil.disk_usage(self._directory).free
         if free_bytes < required_bytes + RESERVED_DISK_BYTES:
@@ -98,6 +102,9 @@ class RowEmbedder:
     def has_weights(self, sha256: str) -> bool:
         return self._models.store.contains(sha256)
 
+    async def fetch_weights(self, sha256: str) -> Path:
+        return await self._models.fetch(sha256, SERVED_VERIFICATION_INTERVAL_S)
+
     def require_index(self, sha256: str) -> VersionIndex:
         index = self._shards.get_index(sha256)
         if index is None:
@@ -106,7 +113,7 @@ class RowEmbedder:
 
     async def embed_rows(self, replica: ShardReplica, sha256: str, rows: NDArray[np.int64]) -> None:
         """Embed and store those of `rows` that are still live when their turn comes."""
-        model_path = await self._models.fetch(sha256, SERVED_VERIFICATION_INTERVAL_S)
+        model_path = await self.fetch_weights(sha256)
         self._running_call_count += 1
         try:
             # No peer has delivered these rows, so no replica may be able to serve the active version.

@@ -46,6 +46,8 @@ logger = logging.getLogger(__name__)
 MIN_SHARED_ROWS = 20_000
 PEER_TIMEOUT_S = 4.0
 POLL_INTERVAL_S = 0.25
+# Well below MAX_LAG_S, so that a silent peer does not hide the build of another.
+LATE_CHECK_TIMEOUT_S = 1.0
 # How long the building node may lag behind this one in the backfill, or this one behind it in the log.
 MAX_LAG_S = 5.0
 # A peer's build may take this many times the usual cost, which allows for a worker that yields to searches.
@@ -66,6 +68,8 @@ class SegmentSharing:
         self._build_counts: Counter[str] = Counter()
         # The indexes whose running builds began while the machine was slow.
         self._slow_digests: set[str] = set()
+        # The indexes whose first segment a peer began before this node had all vectors.
+        self._late_digests: set[str] = set()
         self._name = network.identity.name
         self._site = network.get_site(network.identity.site)
         network.register(READ_SEGMENT, self._read_chunk)
@@ -81,6 +85,17 @@ class SegmentSharing:
         finally:
             self._build_counts -= Counter([sha256])
             self._slow_digests &= self._build_counts.keys()
+            self._late_digests.discard(sha256)
+
+    async def yield_to_builder(self, sha256: str) -> bool:
+        """Return whether an equal peer has begun its segment. This node then ranks as a slow builder."""
+        for peer in self.list_equal_peers():
+            with suppress(TenbridgeError):
+                reply = await peer.call(LIST_SEGMENTS, self.create_request(sha256), LATE_CHECK_TIMEOUT_S)
+                if reply.is_building or (reply.extents and not self.list_extents(sha256)):
+                    self._late_digests.add(sha256)
+                    return True
+        return False
 
     def create_request(self, sha256: str) -> SegmentRequest:
         return SegmentRequest(sha256, 0, self._get_generations(self._shards.replicas))
@@ -99,7 +114,9 @@ class SegmentSharing:
 
     def _is_slow(self, sha256: str) -> bool:
         """The value is constant during a build, so that no peer abandons one that is nearly complete."""
-        return sha256 in self._slow_digests if sha256 in self._build_counts else self.is_machine_slow()
+        if sha256 in self._build_counts:
+            return sha256 in self._slow_digests
+        return sha256 in self._late_digests or self.is_machine_slow()
 
     def list_equal_peers(self) -> list[Peer]:
         """Return the other nodes with this one's shards, the last first."""
@@ -241,11 +258,7 @@ class SegmentSharing:
         is_building = self._is_building(request.sha256)
         path = get_segment_path(self._directory / request.sha256, request.level)
         content, total_bytes = await asyncio.to_thread(_read_file_range, path, request.offset)
-        # An incoming node, or one that lacks the active version, has no searches that would limit its budget.
-        is_incoming = any(
-            caller.name not in self._shards.replicas[each].members for each in request.generations
-        )
-        if content and (is_incoming or self._shards.is_active(request.sha256)):
+        if content:
             await self._pace_chunk(len(content), total_bytes)
         return SegmentChunk(content, is_building, total_bytes, self._is_slow(request.sha256))
 

@@ -16,6 +16,7 @@ from numpy.typing import NDArray
 
 from tenbridge.clock import read_clock
 from tenbridge.errors import UnavailableError
+from tenbridge.node.builds.local_backfill import LocalBackfill
 from tenbridge.node.builds.segment_sharing import SegmentSharing
 from tenbridge.node.builds.segments import IndexMaintenance
 from tenbridge.node.builds.term_indexing import TermMaintenance
@@ -82,6 +83,7 @@ class Eraser:
         indexes: IndexMaintenance,
         terms: TermMaintenance,
         sharing: SegmentSharing,
+        backfill: LocalBackfill,
         data_directory: Path,
     ) -> None:
         self.step = "starting"
@@ -92,6 +94,7 @@ class Eraser:
         self._indexes = indexes
         self._terms = terms
         self._sharing = sharing
+        self._backfill = backfill
         self._directory = data_directory
 
     def refuse_older_segments(self, marks: Mapping[int, ErasureMark]) -> None:
@@ -139,6 +142,8 @@ class Eraser:
             await self._revoke_readers(changed)
             for target in changed:
                 await self._compact_database(target)
+            self.step = "waiting for the worker's embedding jobs"
+            await self._backfill.wait_for_running_jobs()
         if changed or self._has_outdated_segment():
             await self._erase_vectors(changed)
         # These files can hold rows that this node has erased already, or never stored.

@@ -23,6 +23,7 @@ from tenbridge.node.worker.jobs import (
     HelperResult,
     JobReply,
     ProjectionJob,
+    StoredRowsJob,
 )
 from tenbridge.node.worker.priority import WorkerPriority
 from tenbridge.service import TaskSet
@@ -41,7 +42,7 @@ KILL_CHECK_COUNT = 120
 URGENCY_CHECK_INTERVAL_S = 0.25
 
 # Their callers repeat them after the worker's death. A training job's failure can end its round.
-_REPEATED_JOB_TYPES = (AssignmentJob, BuildJob, EmbedJob, FeatureJob, ProjectionJob)
+_REPEATED_JOB_TYPES = (AssignmentJob, BuildJob, EmbedJob, FeatureJob, ProjectionJob, StoredRowsJob)
 
 
 class JobCallbacks(NamedTuple):

@@ -20,6 +20,23 @@ class EmbedJob(msgspec.Struct, frozen=True, tag=True):
     records: list[bytes]
 
 
+class StoredRowsJob(msgspec.Struct, frozen=True, tag=True):
+    """Embeds rows of a database into a column's file. `offsets` has their uint16 distances from `start`."""
+
+    model_path: str
+    database_path: str
+    vector_path: str
+    start: int
+    stop: int
+    offsets: bytes
+
+
+class StoredRowsResult(msgspec.Struct, frozen=True):
+    """A uint32 checksum per row from `start` on, which is 0 without a vector. It may end before `stop`."""
+
+    checksums: bytes
+
+
 class FeatureJob(msgspec.Struct, frozen=True, tag=True):
     """`records` are encoded `Document`s. The result is their int8 features under a frozen backbone."""
 

@@ -33,14 +33,16 @@ from tenbridge.node.worker.jobs import (
     HelperResult,
     JobReply,
     ProjectionJob,
+    StoredRowsJob,
 )
+from tenbridge.node.worker.stored_rows import embed_stored_rows
 from tenbridge.protocol.documents import Document
 from tenbridge.training.jobs import TrainingJob, run_training_job
 from tenbridge.transport.frames import encode_error
 
 logger = logging.getLogger(__name__)
 
-Job = EmbedJob | FeatureJob | ProjectionJob | BuildJob | AssignmentJob | TrainingJob
+Job = EmbedJob | StoredRowsJob | FeatureJob | ProjectionJob | BuildJob | AssignmentJob | TrainingJob
 
 _decode_job = msgspec.msgpack.Decoder(Job | HelperResult).decode
 _decode_document = msgspec.msgpack.Decoder(Document).decode
@@ -86,6 +88,8 @@ def _run_job(job_id: int, job: Job, channel: _NodeChannel) -> object:
         if isinstance(job, FeatureJob):
             return encoder.compute_features(texts).tobytes()
         return encoder.encode_documents(texts).astype(np.float16).tobytes()
+    if isinstance(job, StoredRowsJob):
+        return embed_stored_rows(job, _get_encoder(job.model_path))
     if isinstance(job, ProjectionJob):
         if (head := _get_encoder(job.model_path).head) is None:
             raise InvalidModelError(f"model_path={job.model_path} has no head")
@@ -131,7 +135,9 @@ def main() -> None:
     channel = _NodeChannel(os.fdopen(os.dup(sys.stdout.fileno()), "wb"))
     os.dup2(sys.stderr.fileno(), sys.stdout.fileno())
     executors: dict[type, ThreadPoolExecutor] = {
-        **dict.fromkeys((EmbedJob, FeatureJob, ProjectionJob), ThreadPoolExecutor(EMBED_JOB_THREAD_COUNT)),
+        **dict.fromkeys(
+            (EmbedJob, StoredRowsJob, FeatureJob, ProjectionJob), ThreadPoolExecutor(EMBED_JOB_THREAD_COUNT)
+        ),
         BuildJob: ThreadPoolExecutor(BUILD_JOB_THREAD_COUNT),
         AssignmentJob: ThreadPoolExecutor(BUILD_JOB_THREAD_COUNT),
     }
