@@ -117,6 +117,43 @@ def test_no_hedge_is_sent_while_all_other_nodes_are_as_slow(slow_names, expected
     assert len(harness.sent) == 2
 
 
+@pytest.mark.parametrize(
+    ("latencies_s", "idle_s", "expected_count"), [([0.05], 0.1, 1), ([0.05, 0.002], 0.1, 2), ([0.05], 1, 2)]
+)
+def test_one_slow_reply_postpones_hedges_until_the_next_reply(latencies_s, idle_s, expected_count):
+    harness, now = Harness(max_hedges=1), START + idle_s
+    harness.serve_requests(60, dict.fromkeys("abc", 0.002))
+    for latency_s in latencies_s:
+        harness.serve_requests(1, dict.fromkeys("abc", latency_s))
+    for target in harness.targets.values():
+        target.link.last_receive_time = START + 0.05
+    fanout = harness.start_fanout(now)
+    fanout.send_hedges(now + 0.09)
+    assert len(harness.sent) == expected_count
+    fanout.send_hedges(now + 0.11)
+    assert len(harness.sent) == 2
+
+
+def test_refusal_fails_over_after_hedges_have_used_their_budget():
+    harness = Harness(max_saved_hedges=8)
+    for _ in range(8):
+        fanout = harness.start_fanout(rotates=True)
+        for delay_s in (0.02, 0.05):
+            fanout.send_hedges(START + delay_s)
+    fanout = harness.start_fanout(rotates=True)
+    fanout.send_hedges(START + 0.02)
+    fanout.record_failure(harness.sent[0], "overloaded", START + 0.03)
+    assert [attempt.kind for attempt in harness.sent] == [AttemptKind.FIRST, AttemptKind.FAILOVER]
+
+
+def test_budget_limits_failovers_after_refusals_to_its_ratio():
+    harness, failover_count = Harness(max_saved_hedges=5), 0
+    for _ in range(1000):
+        harness.start_fanout(rotates=True).record_failure(harness.sent[0], "overloaded", START)
+        failover_count += len(harness.sent) - 1
+    assert failover_count == pytest.approx(HEDGE_BUDGET_RATIO * 1000, abs=5)
+
+
 def test_failover_needs_no_budget_and_reports_the_most_specific_reason():
     harness = Harness(max_hedges=0, max_saved_hedges=0)
     fanout = harness.start_fanout()

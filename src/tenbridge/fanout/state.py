@@ -190,8 +190,10 @@ class Fanout(Generic[UnitT]):
             attempt.target.record_slow_attempt()
         if defer:
             subrequest.deferred_targets += (attempt.target,)
-        is_final = failure == "limit_exceeded"
-        if not is_final and (failure != "overloaded" or subrequest.route.spend_hedge_token()):
+        is_final, route = failure == "limit_exceeded", subrequest.route
+        if not is_final and (
+            failure != "overloaded" or route.failover_budget.spend_token(route.request_count)
+        ):
             self._add_next_attempts(subrequest, AttemptKind.FAILOVER, now)
         if is_final or not subrequest.open_attempts:
             self._end_subrequest(subrequest, now)
@@ -212,7 +214,7 @@ class Fanout(Generic[UnitT]):
                     continue
             targets = [attempt.target for attempt in subrequest.open_attempts]
             is_stalled, subrequest.was_late = subrequest.was_late, True
-            if may_hedge and route.spend_hedge_token(is_stalled):
+            if may_hedge and route.hedge_budget.spend_token(route.request_count, is_stalled):
                 subrequest.hedge_count += 1
                 self._add_next_attempts(subrequest, AttemptKind.HEDGE, now)
             elif has_target and all(
@@ -231,13 +233,18 @@ class Fanout(Generic[UnitT]):
             self._end_subrequest(subrequest, now)
 
     def compute_useful_hedge_time(self, subrequest: Subrequest[UnitT]) -> float:
-        """If all other targets have recently been as slow, they are overloaded, and a hedge adds to that."""
+        """If all other targets have recently been as slow, they are overloaded, and a hedge adds to that.
+
+        Their averages need dozens of replies to show a backlog, and each of many callers gets only a few
+        while it lasts. So the route's latest reply counts in full.
+        """
+        route, first = subrequest.route, subrequest.open_attempts[0]
         other_times_s = [
             target.service_time_s
-            for target in subrequest.route.targets
+            for target in route.targets
             if target not in subrequest.tried_targets and target.link.is_connected
         ]
-        first, service_time_s = subrequest.open_attempts[0], min(other_times_s, default=0.0)
+        service_time_s = max(min(other_times_s, default=0.0), route.get_latest_service_time(first.send_time))
         return (
             first.send_time
             + first.target.link.round_trip_s
