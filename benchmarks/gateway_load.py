@@ -61,7 +61,7 @@ class _Hit(msgspec.Struct):
     id: str
 
 
-class _Answer(msgspec.Struct):
+class Answer(msgspec.Struct):
     hits: list[_Hit]
     missing_sites: list[object]
 
@@ -80,7 +80,7 @@ def list_expected_hits(site_count: int, ranking: int, k: int) -> list[_Hit]:
 def classify_response(search: Search, site_count: int, status: int, body: bytes) -> str:
     if status != 200:
         return "refused" if status == 429 else f"status_{status}"
-    answer = msgspec.json.decode(body, type=_Answer)
+    answer = msgspec.json.decode(body, type=Answer)
     if answer.missing_sites:
         return "partial"
     return "correct" if answer.hits == list_expected_hits(site_count, search.ranking, search.k) else "wrong"

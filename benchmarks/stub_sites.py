@@ -20,13 +20,13 @@ from cryptography.hazmat.primitives.serialization import load_pem_private_key
 from benchmarks.stub_delays import REPLICA_COUNT, SiteDelays, SiteModel
 from tenbridge.cluster.layout import Topology, create_layout
 from tenbridge.cluster.ports import PortReservation
-from tenbridge.cluster.state import SiteAccess
+from tenbridge.cluster.state import ClusterState, SiteAccess
 from tenbridge.config import Consortium, NodeConfig, Settings, load_config, split_address
 from tenbridge.encoder.loading import create_initial_model, load_encoder
 from tenbridge.errors import UnavailableError
 from tenbridge.protocol import policy, search, status
 from tenbridge.protocol.documents import Document
-from tenbridge.protocol.versions import ModelReference, RolloutRecord
+from tenbridge.protocol.versions import ModelReference, RolloutRecord, Signed
 from tenbridge.rollout.signing import sign_message
 from tenbridge.security.tls import TrustStore
 from tenbridge.security.tls_session import TlsSession
@@ -65,25 +65,37 @@ def list_gateways(gateway_count: int) -> list[str]:
 def provision_sites(directory: Path, site_count: int, gateway_count: int) -> tuple[SiteAccess, Path]:
     """Give the first site's gateways a record and its model. Return that site, and the model's file."""
     topology = Topology(sites=site_count, gateways_per_site=(gateway_count, 1))
+    state, model_file = provision_processes(directory, topology, list_gateways(gateway_count))
+    return state.sites[0], model_file
+
+
+def provision_processes(directory: Path, topology: Topology, names: list[str]) -> tuple[ClusterState, Path]:
+    """Give the processes in `names` a model, and their gateways its record, as a coordinator would."""
     with PortReservation() as reservation:
         state = create_layout(directory, topology, reservation).provision_cluster(Settings())
-    for gateway in list_gateways(gateway_count):
-        store = ModelStore(directory / "data" / gateway / "models")
+    for name in names:
+        store = ModelStore(directory / "data" / name / "models")
         sha256 = store.add(create_initial_model(Settings()))
+    signed = create_record(directory, state, store.get_path(sha256))
+    for name in [name for name in names if "-gateway-" in name]:
+        (directory / "data" / name / RECORD_FILE).write_bytes(_encode(signed))
+    return state, store.get_path(sha256)
+
+
+def create_record(directory: Path, state: ClusterState, model_file: Path, is_first: bool = False) -> Signed:
+    """An empty site must adopt the first record, which lists no site as initialized."""
     record = RolloutRecord(
-        sequence=1,
-        active=ModelReference(1, sha256, load_encoder(store.get_path(sha256)).dimension),
+        sequence=1 if is_first else 2,
+        active=ModelReference(1, model_file.stem, load_encoder(model_file).dimension),
         building=None,
         members=tuple(sorted(site.name for site in state.sites)),
-        required=site_count * 9 // 10,
+        required=len(state.sites) * 9 // 10,
         retirement_complete=True,
         majority_confirms=True,
+        **({"initialized_sites": ()} if is_first else {}),
     )
     key_file = directory / "organisations/consortium/private/signing-key.pem"
-    signed = sign_message(load_pem_private_key(key_file.read_bytes(), None), record)
-    for gateway in list_gateways(gateway_count):
-        (directory / "data" / gateway / RECORD_FILE).write_bytes(_encode(signed))
-    return state.sites[0], store.get_path(sha256)
+    return sign_message(load_pem_private_key(key_file.read_bytes(), None), record)
 
 
 def select_ranking(vector: bytes) -> int:

@@ -1,5 +1,9 @@
-"""Routes a server's connections to other organisations through a relay that adds their round trip."""
+"""Routes a server's connections to other organisations through a relay that adds their round trip.
 
+`TENBRIDGE_DELAYED_SITE` limits that to one organisation.
+"""
+
+import os
 import socket
 import subprocess
 import sys
@@ -51,8 +55,8 @@ def delay_site_connections(round_trips_ms: Sequence[float]) -> None:
     def update_round_trips(network, config, consortium) -> None:
         members = {site.name: site.nodes for site in consortium.sites} | {OPERATOR: consortium.coordinators}
         own_index = list(members).index(network.identity.site)
-        for index, processes in enumerate(members.values()):
-            if index != own_index:
+        for index, (name, processes) in enumerate(members.items()):
+            if index != own_index and os.environ.get("TENBRIDGE_DELAYED_SITE", name) == name:
                 round_trip_s = compute_round_trip(own_index, index, round_trips_ms) / 1000
                 for process in processes:
                     port_round_trips_s[split_address(process.address)[1]] = round_trip_s
