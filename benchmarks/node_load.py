@@ -38,12 +38,13 @@ from benchmarks.stalls.scan_meter import STUB_FILE_NAME, map_counter
 from benchmarks.workload import HOT_ID_COUNT, HOT_WRITE_SHARE
 from tenbridge.config import GatewayConfig, prepare_process
 from tenbridge.encoder.loading import load_encoder
-from tenbridge.index.hits import select_hits
+from tenbridge.index.hits import list_hit_rows, select_hits
 from tenbridge.protocol.audit import QueryOrigin
 from tenbridge.protocol.method import Empty
 from tenbridge.protocol.search import (
     MAX_SHORT_K,
     PING_SEARCH,
+    READ_ROWS,
     SEARCH_SITE,
     QueryBatch,
     SearchOptions,
@@ -59,6 +60,7 @@ from tenbridge.transport.network import Network, Peer
 
 SITE = "site-00"
 CALLER_CONFIG = "cluster/organisations/site-01/kits/site-01-gateway-0/config.toml"
+OWN_CALLER_CONFIG = "cluster/organisations/site-00/kits/site-00-gateway-0/config.toml"
 CALLER_COUNT = 48
 BATCH_SIZES = (1, 1, 2, 2, 4)
 BATCH_COUNT = 2_000
@@ -93,12 +95,18 @@ class Case(NamedTuple):
 
 
 class Window(NamedTuple):
-    """One load process's part of a measurement. Times are those of `time.monotonic`."""
+    """One load process's part of a measurement. Times are those of `time.monotonic`.
+
+    `own_share` of the requests come from the site's own gateway. With `is_focused`, the first node gets all
+    but the backups.
+    """
 
     rate: float
     start_time: float
     end_time: float
     seed: int
+    own_share: float = 0.0
+    is_focused: bool = False
 
 
 def create_requests(directory: Path, dataset: Dataset, is_long: bool) -> list[SiteRequest]:
@@ -160,7 +168,7 @@ class Exchange:
     ) -> None:
         self.due_time, self.latency_s, self.outcome = due_time, TIMEOUT_S, "timeout"
         self._case, request, self._replies, self._calls = case, case.request, [], []
-        self.round_trip_s, tie_id = round_trip_s, int.from_bytes(os.urandom(7))
+        self._network, self.round_trip_s, tie_id = network, round_trip_s, int.from_bytes(os.urandom(7))
         # Earlier builds lack the field.
         if round_trip_s == max(ROUND_TRIPS_S) and hasattr(request, "is_urgent"):
             request = replace(request, is_urgent=True)
@@ -174,12 +182,20 @@ class Exchange:
         outcome = (reply.failure or "answered") if isinstance(reply, SiteReply) else reply.code
         if outcome == "answered":
             self._replies.append(reply)
+            if self._network.identity.site == SITE:
+                self._read_documents(reply)
         elif is_backup:
             return
         if (latency_s := time.monotonic() - self.due_time) < TIMEOUT_S:
             self.latency_s, self.outcome = latency_s, outcome
         for index, (peer, call_id) in enumerate(self._calls):
             (peer.forget_call if index else peer.cancel_call)(call_id)
+
+    def _read_documents(self, reply: SiteReply) -> None:
+        peer = self._calls[0][0]
+        shards = self._network.get_site(SITE).placement.get_hosted_shards(peer.name)
+        rows = [each for each in list_hit_rows(reply.hits.block) if each[0] in shards]
+        peer.start_call(READ_ROWS, _encode(rows), TIMEOUT_S, lambda _: None)
 
     def check_result(self) -> Result:
         (request, exact_ids), recall = self._case, None
@@ -191,14 +207,20 @@ class Exchange:
 
 
 async def send_requests(networks: list[Network], cases: list[Case], window: Window) -> list[Result]:
+    """The last network is that of the site's own gateway."""
     generator, exchanges, due_time = random.Random(window.seed), [], window.start_time - WARM_UP_S
     while due_time < window.end_time:
         # Polling gives arrivals that are finer than the event loop's timers.
         await asyncio.sleep(0)
         if due_time <= time.monotonic():
-            network, round_trip_s = generator.choice(networks), generator.choice(ROUND_TRIPS_S)
+            network, round_trip_s = generator.choice(networks[:-1]), generator.choice(ROUND_TRIPS_S)
+            if generator.random() < window.own_share:
+                network, round_trip_s = networks[-1], 0.0
             copy_count = 1 + (round_trip_s > MIN_BACKUP_ROUND_TRIP_S)
             peers = generator.sample(network.get_site(SITE).peers, copy_count)
+            if window.is_focused:
+                first_peer = network.get_site(SITE).peers[0]
+                peers = [first_peer, *[each for each in peers if each is not first_peer]][:copy_count]
             exchanges.append(Exchange(network, peers, generator.choice(cases), round_trip_s, due_time))
             due_time += generator.expovariate(window.rate)
     await asyncio.sleep(TIMEOUT_S)
@@ -213,6 +235,7 @@ def run_load_process(
     async def serve_windows() -> None:
         config, consortium = prepare_process(directory / CALLER_CONFIG, GatewayConfig)
         networks = [Network(config, consortium) for _ in range(CALLER_COUNT // process_count)]
+        networks.append(Network(*prepare_process(directory / OWN_CALLER_CONFIG, GatewayConfig)))
         for peer in [peer for network in networks for peer in network.get_site(SITE).peers]:
             await peer.call(PING_SEARCH, Empty(), 30)
         cases = await create_cases(networks[0].get_site(SITE).peers[0], requests)
@@ -244,8 +267,9 @@ def read_usage(pids: list[int], meter_directory: Path) -> Counter[str]:
         usage["scan_us"] += map_counter(meter_directory / f"{pid}.scan_ns")[0] / 1_000
         for task in Path(f"/proc/{pid}/task").iterdir():
             with suppress(OSError):
-                cpu_ns, _, switch_count = map(int, (task / "schedstat").read_text().split())
+                cpu_ns, wait_ns, switch_count = map(int, (task / "schedstat").read_text().split())
                 usage["loop_us" if task.name == str(pid) else "threads_us"] += cpu_ns / 1_000
+                usage["loop_wait_us"] += wait_ns / 1_000 if task.name == str(pid) else 0
                 usage["switches"] += switch_count
     return usage
 
@@ -258,12 +282,14 @@ def estimate_fan_out(results: list[Result]) -> np.ndarray:
 
 
 def format_window(rate: float, duration_s: float, usage: Counter[str], results: list[Result]) -> str:
-    """`cpu_us` is `loop_us` and `threads_us` without `scan_us`, for each exchange that was sent."""
+    """`cpu_us` is `loop_us` and `threads_us` without `scan_us`, for each exchange that was sent.
+
+    `loop_wait_us` is the time for which the event loop was runnable without a core.
+    """
     usage["cpu_us"] = usage["loop_us"] + usage["threads_us"] - usage["scan_us"]
     parts = [f"rate={rate:.0f}"]
-    parts += [
-        f"{name}={usage[name] / len(results):.0f}" for name in ("cpu_us", "scan_us", "loop_us", "threads_us")
-    ]
+    names = ("cpu_us", "scan_us", "loop_us", "loop_wait_us", "threads_us")
+    parts += [f"{name}={usage[name] / len(results):.0f}" for name in names]
     parts.append(f"switches={usage['switches'] / len(results):.1f}")
     for outcome in sorted({each.outcome for each in results}):
         latencies_ms = [1_000 * each.latency_s for each in results if each.outcome == outcome]
@@ -293,6 +319,10 @@ def parse_arguments() -> argparse.Namespace:
         help="memory that a stub reads for each query instead of the scan; 0 runs the real scan",
     )
     parser.add_argument("--puts", type=float, nargs="+", default=[0], help="single puts/s of the site")
+    parser.add_argument("--own-share", type=float, default=0, help="of the searches, from the own gateway")
+    parser.add_argument(
+        "--focused", action="store_true", help="send all first requests to one node, and measure only it"
+    )
     parser.add_argument("--uneven", action="store_true", help="let the stub checksum a varying size")
     parser.add_argument("--long", action="store_true", help="send searches of the long cost class")
     parser.add_argument("--stall-fraction", type=float, default=STALL_FRACTION)
@@ -326,6 +356,7 @@ def main() -> None:
         wait_until_settled(api)
         texts = dataset.get_corpus().generate_texts(0, range(1 << 40, (1 << 40) + BATCH_COUNT))
         pids = [each.pid for each in cluster.processes if (each.role, each.site) == ("node", SITE)]
+        pids = pids[:1] if arguments.focused else pids
         process_count, requests = (
             arguments.load_processes,
             create_requests(directory, dataset, arguments.long),
@@ -347,9 +378,9 @@ def main() -> None:
         for megabytes, put_rate, rate in variants:
             stub_bytes[0] = int(megabytes * 2**20) * (-1 if arguments.uneven else 1)
             start_time = time.monotonic() + WARM_UP_S
+            end_time, traffic = start_time + arguments.duration, (arguments.own_share, arguments.focused)
             for seed, pipe in enumerate(pipes):
-                pipe.send(Window(rate / process_count, start_time, start_time + arguments.duration, seed))
-            end_time = start_time + arguments.duration
+                pipe.send(Window(rate / process_count, start_time, end_time, seed, *traffic))
             threading.Thread(target=send_puts, args=(api, texts, put_rate, end_time)).start()
             time.sleep(WARM_UP_S)
             start_usage = read_usage(pids, meter_directory)
