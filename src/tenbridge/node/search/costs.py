@@ -1,12 +1,15 @@
 """What scans cost on this node, and how much of that its event loop may take."""
 
+from time import thread_time
+
 from tenbridge.protocol.search import QueryBatch
 
 # A hand-off to a thread costs about 0.2 ms of CPU, which matters only for a scan that is shorter than this.
 MAX_LOOP_SCAN_S = 0.001
 # Some queries take ten times their estimate, and one that is then abandoned wastes more than many hand-offs.
 MAX_LOOP_QUERY_S = 0.0002
-# Beyond this share of the event loop, scans move to threads, so a burst uses all cores.
+# While the event loop is busy for more than this share of the time, with scans or with anything else, scans
+# run in threads. So they never take the time that a burst of messages needs.
 LOOP_SCAN_SHARE = 0.5
 MAX_SAVED_LOOP_TIME_S = 0.004
 _SMOOTHING = 0.1
@@ -46,16 +49,23 @@ class ScanCosts:
 
 
 class LoopBudget:
-    """A token bucket of the event loop's time."""
+    """A token bucket of the event loop's time, to which all work of the calling thread is charged."""
 
     def __init__(self) -> None:
         self._saved_s = self._refill_time = 0.0
+        self._charged_cpu_s = thread_time()
 
     def admit_scan(self, expected_s: float, query_count: int, now: float) -> bool:
-        earned_s, self._refill_time = LOOP_SCAN_SHARE * (now - self._refill_time), now
-        self._saved_s = min(self._saved_s + earned_s, MAX_SAVED_LOOP_TIME_S)
-        is_short = expected_s <= MAX_LOOP_SCAN_S and expected_s <= query_count * MAX_LOOP_QUERY_S
-        return is_short and expected_s < self._saved_s
+        if expected_s > MAX_LOOP_SCAN_S or expected_s > query_count * MAX_LOOP_QUERY_S:
+            return False
+        cpu_s, previous_s = thread_time(), self._saved_s
+        saved_s = previous_s + LOOP_SCAN_SHARE * (now - self._refill_time) - (cpu_s - self._charged_cpu_s)
+        # Only scans incur a lasting debt, so they return to the event loop as soon as a burst has ended.
+        self._saved_s = min(max(saved_s, min(previous_s, -MAX_SAVED_LOOP_TIME_S)), MAX_SAVED_LOOP_TIME_S)
+        self._refill_time, self._charged_cpu_s = now, cpu_s
+        return expected_s < self._saved_s
 
     def charge_scan(self, duration_s: float) -> None:
+        """`duration_s` replaces the CPU time of the admitted scan, which excludes its page faults."""
         self._saved_s -= duration_s
+        self._charged_cpu_s = thread_time()
