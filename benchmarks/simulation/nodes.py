@@ -65,6 +65,9 @@ class SimulatedSearcher:
     def idle_thread_count(self) -> int:
         return len(self._idle_threads)
 
+    def collect_scans(self) -> None:
+        pass
+
     def estimate_seconds(self, batch: QueryBatch) -> float:
         cost = sum(LONG_QUERY_COST if limit > 10 else 1 for limit in batch.limits)
         return self.scan_s * cost / (1 - self.process.processors[0].fraction)

@@ -10,7 +10,9 @@ from types import SimpleNamespace
 import pytest
 
 from tenbridge._native import scan as native
+from tenbridge.clock import read_clock
 from tenbridge.node.search import router
+from tenbridge.node.search.local import LocalAttempt
 from tenbridge.node.search.short_scans import ShortScan, ShortScanPool
 from tenbridge.protocol.search import QueryBatch, SearchOptions
 from tenbridge.terms.scan import ShardScan
@@ -137,3 +139,34 @@ def test_peer_answers_for_a_task_that_is_stalled_or_refused(indexed_shards, monk
     use_scan_pool(monkeypatch)
     asyncio.run(run_search())
     assert len(cancellations) == (not is_refused)
+
+
+@pytest.mark.parametrize("is_queued", [False, True])
+def test_overdue_task_that_has_finished_or_is_queued_needs_no_fanout(indexed_shards, monkeypatch, is_queued):
+    """The event loop has not yet read the pool's event, as during a burst."""
+    examination_times, submit_scan, collect_scans = [], ShortScanPool.submit_scan, ShortScanPool.collect_scans
+
+    def submit_and_wait(pool, *arguments):
+        asyncio.get_running_loop().remove_reader(pool._pool.fileno())
+        task = submit_scan(pool, *arguments)
+        assert select.select([pool._pool], [], [], 120)[0]
+        return task
+
+    def collect_later(pool):
+        examination_times.append(read_clock())
+        if not is_queued or len(examination_times) == 3:
+            collect_scans(pool)
+
+    async def run_search():
+        node = Node(indexed_shards, 2)
+        node.check_reply(await asyncio.wait_for(node.start_search(timeout_s=600).future, 120))
+
+    use_scan_pool(monkeypatch)
+    monkeypatch.setattr(router, "SiteSearch", None)
+    monkeypatch.setattr(ShortScanPool, "submit_scan", submit_and_wait)
+    monkeypatch.setattr(ShortScanPool, "collect_scans", collect_later)
+    if is_queued:
+        monkeypatch.setattr(LocalAttempt, "measure_scan_time", lambda _: 0.0)
+        monkeypatch.setattr(LocalAttempt, "measure_queue_delay", lambda search, now: now - search.start_time)
+    asyncio.run(run_search())
+    assert len(examination_times) == (3 if is_queued else 1)

@@ -26,6 +26,11 @@ class SharedTimer:
                 asyncio.get_running_loop().call_later(delay_s, self._expire),
             )
 
+    def cancel_call(self) -> None:
+        if self._handle is not None:
+            self._handle.cancel()
+            self._due_time, self._handle = math.inf, None
+
     def _expire(self) -> None:
         self._due_time, self._handle = math.inf, None
         self._callback(read_clock())

@@ -5,7 +5,7 @@ import dataclasses
 import logging
 import math
 import os
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import partial
 from itertools import pairwise
 
@@ -111,7 +111,7 @@ class LocalSearcher:
         self.counters = counters
         self.tasks = TaskSet()
         self.costs = ScanCosts()
-        self._loop_budget = LoopBudget()
+        self.loop_budget = LoopBudget()
         self._verification: asyncio.Task[None] | None = None
         core_count = min(len(os.sched_getaffinity(0)), MAX_SCAN_THREADS)
         self.pool = ShortScanPool(core_count, flusher)
@@ -134,8 +134,9 @@ class LocalSearcher:
 
     def count_free_parts(self) -> int:
         """Return into how many parts a scan may be divided. Each running native scan takes one away."""
+        if (idle_count := self.executors[CostClass.LONG].idle_thread_count) <= 1:
+            return 1
         running_count = self._core_count - self.pool.idle_thread_count
-        idle_count = self.executors[CostClass.LONG].idle_thread_count
         return max(min(idle_count, min(self._core_count, MAX_SHARD_PARTS) - running_count), 1)
 
     def select_executor(self, batch: QueryBatch) -> ScanExecutor:
@@ -154,57 +155,40 @@ class LocalSearcher:
 
         Every scan of this node starts here.
         """
-        plan = self.create_plan(request, ())
-        if (reply := self.scan_in_loop(request, plan, deadline)) is not None:
-            report(reply)
-            return _do_nothing
         search = _LocalSearch(self, request, deadline, report)
-        search.run_plan(plan, ())
+        search.plan_scan(())
         return search.cancel
-
-    def create_plan(self, request: ShardRequest, confirmed_shards: tuple[int, ...]) -> SearchPlan:
-        try:
-            return plan_search(self.shards.get_snapshot(), request, confirmed_shards)
-        except TenbridgeError as error:
-            return SearchPlan(failure=classify_error(error))
-
-    def count_scans(self, request: ShardRequest, plan: SearchPlan) -> None:
-        scan_count = len(plan.shards) * len(request.batch.limits)
-        self.counters.shard_scans += scan_count
-        if request.is_hedge:
-            self.counters.hedged_shard_scans += scan_count
 
     def create_reply(self, plan: SearchPlan, hits: BatchHits, queue_delay_s: float) -> ShardReply:
         if self.shards.policy.closed_reason:
             hits = replace(hits, has_lost_data=True)
         return ShardReply(plan.shards, hits, queue_delay_s, plan.failure, plan.needs_lease)
 
-    def scan_in_loop(self, request: ShardRequest, plan: SearchPlan, deadline: float) -> ShardReply | None:
+    def scan_in_loop(self, batch: QueryBatch, scan: ShortScan, start_time: float) -> bytes | None:
         """Return None if a thread must run the scan. That also handles the errors, which recur there."""
-        batch, start_time = request.batch, read_clock()
-        if (
-            start_time >= deadline
-            or (scan := _get_short_scan(batch, plan)) is None
-            or not self._loop_budget.admit_scan(
-                self.costs.estimate_seconds(batch), len(batch.limits), start_time
-            )
-        ):
-            return None
         try:
             lexical = scan.create_lexical_search(batch)
             block = scan.index_scan.search(batch.vectors, batch.limits, lexical, MAX_LOOP_HOLD_S)
         except (TimeoutError, TenbridgeError, InvalidVectorError):
             block = None
         duration_s = read_clock() - start_time
-        self._loop_budget.charge_scan(duration_s)
-        if block is None:
-            return None
-        self.costs.record_scan(batch, duration_s)
-        self.count_scans(request, plan)
-        return self.create_reply(plan, BatchHits(block), 0.0)
+        self.loop_budget.charge_scan(duration_s)
+        if block is not None:
+            self.costs.record_scan(batch, duration_s)
+        return block
 
 
 class _LocalSearch:
+    # Set by `plan_scan`.
+    _plan: SearchPlan
+    _snapshot_time: float
+    # Set by `_submit_parts`.
+    _results: dict[int, BatchHits]
+    _jobs: Sequence[Job[BatchHits]] = ()
+    _confirmation: asyncio.Task[None] | None = None
+    _queue_delay_s = math.inf
+    _is_last_stage = False
+
     def __init__(
         self,
         searcher: LocalSearcher,
@@ -216,40 +200,51 @@ class _LocalSearch:
         self._request = request
         self._deadline = deadline
         self._report: Callable[[ShardReply], None] | None = report
-        self._confirmation: asyncio.Task[None] | None = None
         self._task: native.ScanTask | None = None
-        self._jobs: list[Job[BatchHits]] = []
-        self._results: dict[int, BatchHits] = {}
-        self._queue_delay_s = math.inf
-        self._snapshot_time = 0.0
-        self._is_last_stage = False
 
-    def run_plan(self, plan: SearchPlan, confirmed_shards: tuple[int, ...]) -> None:
+    def plan_scan(self, confirmed_shards: tuple[int, ...]) -> None:
+        searcher, request = self._searcher, self._request
+        try:
+            self._plan = plan = plan_search(searcher.shards.get_snapshot(), request, confirmed_shards)
+        except TenbridgeError as error:
+            self._send_reply(ShardReply(failure=classify_error(error)))
+            return
         if plan.unconfirmed_shards:
             confirmation = self._confirm_shards(plan.unconfirmed_shards, confirmed_shards)
-            self._confirmation = self._searcher.tasks.spawn(confirmation, "confirm shards for a search")
-        elif plan.scan is None:
+            self._confirmation = searcher.tasks.spawn(confirmation, "confirm shards for a search")
+            return
+        if plan.scan is None:
             self._send_reply(
                 ShardReply(
                     plan.shards, BatchHits(), 0.0, plan.failure, plan.needs_lease, plan.superseding_record
                 )
             )
-        else:
-            self._searcher.count_scans(self._request, plan)
+            return
+        batch, counters = request.batch, searcher.counters
+        counters.shard_scans += (scan_count := len(plan.shards) * len(batch.limits))
+        if request.is_hedge:
+            counters.hedged_shard_scans += scan_count
+        if (short_scan := _get_short_scan(batch, plan)) is None:
             self._snapshot_time = read_clock()
-            self._submit_scan(plan, plan.scan, may_use_pool=True)
+            self._submit_jobs()
+            return
+        self._snapshot_time = now = read_clock()
+        expected_s = searcher.costs.estimate_seconds(batch)
+        if (
+            searcher.loop_budget.admit_scan(expected_s, len(batch.limits), now)
+            and now < self._deadline
+            and (block := searcher.scan_in_loop(batch, short_scan, now)) is not None
+        ):
+            self._send_reply(searcher.create_reply(plan, BatchHits(block), 0.0))
+        elif batch.options.classify_cost(max(batch.limits), 0) is CostClass.SHORT:
+            self._submit_task(short_scan, expected_s)
+        else:
+            self._submit_jobs()
 
     def cancel(self) -> None:
         # The caller refers to this search, so `_report` would keep both for the garbage collector.
         self._report = None
         self._cancel_operations()
-
-    def _plan_again(self, confirmed_shards: tuple[int, ...]) -> None:
-        plan = self._searcher.create_plan(self._request, confirmed_shards)
-        if (reply := self._searcher.scan_in_loop(self._request, plan, self._deadline)) is not None:
-            self._send_reply(reply)
-        else:
-            self.run_plan(plan, confirmed_shards)
 
     def _cancel_operations(self) -> None:
         if self._confirmation is not None:
@@ -270,75 +265,81 @@ class _LocalSearch:
             self._send_reply(ShardReply(failure=classify_error(error)))
         else:
             self._confirmation = None
-            self._plan_again(confirmed_shards + shards)
+            self.plan_scan(confirmed_shards + shards)
 
-    def _submit_scan(self, plan: SearchPlan, scan: ShardScan, *, may_use_pool: bool) -> None:
-        searcher, batch = self._searcher, self._request.batch
-        executor = searcher.select_executor(batch)
-        expected_s = searcher.costs.estimate_seconds(batch) if _is_single_step(batch) else 0.0
-        self._is_last_stage = executor is not searcher.executors[CostClass.SHORT]
-        if self._is_last_stage:
-            scan = self._limit_to_timeout(scan)
-        else:
-            # Several queries share the threads anyway, and would all restart for the slowest one.
-            is_divisible = len(batch.limits) == 1 and self._count_shard_parts() > 1
-            if is_divisible and expected_s > MAX_UNDIVIDED_SCAN_S:
-                self._submit_long_scan(plan, scan)
-                return
-            time_limit_s = MAX_UNDIVIDED_SCAN_S if is_divisible else MAX_SHORT_SCAN_S
-            time_limit_s = max(time_limit_s, SLOW_SCAN_FACTOR * expected_s)
-            if may_use_pool and (short_scan := _get_short_scan(batch, plan)) is not None:
-                self._submit_task(plan, scan, short_scan, expected_s, time_limit_s)
-                return
-            scan = dataclasses.replace(scan, time_limit_s=time_limit_s)
-        batches = _divide_batch(batch, scan, expected_s, executor.thread_count)
-        parts = [(part, scan, expected_s and searcher.costs.estimate_seconds(part)) for part in batches]
-        self._submit_parts(plan, executor, parts, join_queries)
+    def _choose_time_limit(self, expected_s: float) -> float | None:
+        """Return the limit of a short scan, or None if it should be divided among the long threads now."""
+        # Several queries share the threads anyway, and would all restart for the slowest one.
+        if len(self._request.batch.limits) > 1 or self._count_shard_parts() == 1:
+            return max(MAX_SHORT_SCAN_S, SLOW_SCAN_FACTOR * expected_s)
+        if expected_s > MAX_UNDIVIDED_SCAN_S:
+            return None
+        return max(MAX_UNDIVIDED_SCAN_S, SLOW_SCAN_FACTOR * expected_s)
 
-    def _submit_task(
-        self, plan: SearchPlan, scan: ShardScan, short_scan: ShortScan, expected_s: float, time_limit_s: float
-    ) -> None:
+    def _submit_task(self, scan: ShortScan, expected_s: float) -> None:
+        if (time_limit_s := self._choose_time_limit(expected_s)) is None:
+            self._submit_long_scan()
+            return
         request, max_wait_s = self._request, MAX_WAIT_FRACTION * (self._deadline - self._snapshot_time)
-        callback = partial(self._collect_task, plan, scan)
         try:
             self._task = task = self._searcher.pool.submit_scan(
-                short_scan,
+                scan,
                 request.batch,
                 request.calling_site,
                 expected_s,
                 max_wait_s,
                 time_limit_s,
-                callback,
+                self._collect_task,
             )
         except Exception as error:
-            self._repeat_task(plan, scan, error)
+            self._repeat_task(error)
             return
         if task is None:
             self._send_reply(ShardReply(failure="overloaded"))
         elif isinstance(self._report, LocalAttempt):
             self._report.task = task
 
-    def _collect_task(self, plan: SearchPlan, scan: ShardScan) -> None:
-        task, self._task = self._task, None
-        assert task is not None
-        self._queue_delay_s = delay_s = task.measure_queue_delay()
+    def _collect_task(self) -> None:
+        task, report, searcher = self._task, self._report, self._searcher
+        assert task is not None and report is not None
+        self._task, delay_s = None, task.measure_queue_delay()
         try:
             block = task.get_block()
         except Exception as error:
-            self._repeat_task(plan, scan, error)
+            self._queue_delay_s = delay_s
+            self._repeat_task(error)
             return
+        # No other operation is running.
+        self._report = None
         if block is None:
-            self._send_reply(ShardReply(queue_delay_s=delay_s, failure="overloaded"))
+            report(ShardReply(queue_delay_s=delay_s, failure="overloaded"))
         else:
-            self._searcher.costs.record_scan(self._request.batch, task.service_s)
-            self._send_reply(self._searcher.create_reply(plan, BatchHits(block), delay_s))
+            searcher.costs.record_scan(self._request.batch, task.service_s)
+            report(searcher.create_reply(self._plan, BatchHits(block), delay_s))
 
-    def _repeat_task(self, plan: SearchPlan, scan: ShardScan, error: Exception) -> None:
+    def _repeat_task(self, error: Exception) -> None:
         """Any other error than a timeout recurs in a job, which handles it."""
         if isinstance(error, TimeoutError):
-            self._submit_long_scan(plan, scan)
+            self._submit_long_scan()
         else:
-            self._submit_scan(plan, scan, may_use_pool=False)
+            self._submit_jobs()
+
+    def _submit_jobs(self) -> None:
+        searcher, batch, scan = self._searcher, self._request.batch, self._plan.scan
+        assert scan is not None
+        executor = searcher.select_executor(batch)
+        expected_s = searcher.costs.estimate_seconds(batch) if _is_single_step(batch) else 0.0
+        self._is_last_stage = executor is not searcher.executors[CostClass.SHORT]
+        if self._is_last_stage:
+            scan = self._limit_to_timeout(scan)
+        elif (time_limit_s := self._choose_time_limit(expected_s)) is None:
+            self._submit_long_scan()
+            return
+        else:
+            scan = dataclasses.replace(scan, time_limit_s=time_limit_s)
+        batches = _divide_batch(batch, scan, expected_s, executor.thread_count)
+        parts = [(part, scan, expected_s and searcher.costs.estimate_seconds(part)) for part in batches]
+        self._submit_parts(executor, parts, join_queries)
 
     def _limit_to_timeout(self, scan: ShardScan) -> ShardScan:
         """Nothing else stops a search of the index. Its own estimates may be too high, hence the factor."""
@@ -348,41 +349,39 @@ class _LocalSearch:
         """Only the postings are divided, so a dense search gains nothing."""
         return self._searcher.count_free_parts() if self._request.batch.scored_terms else 1
 
-    def _submit_long_scan(self, plan: SearchPlan, scan: ShardScan) -> None:
+    def _submit_long_scan(self) -> None:
         batch, executor = self._request.batch, self._searcher.executors[CostClass.LONG]
-        self._is_last_stage, scan = True, self._limit_to_timeout(scan)
+        assert self._plan.scan is not None
+        self._is_last_stage, scan = True, self._limit_to_timeout(self._plan.scan)
         if len(batch.limits) > MAX_PART_QUERIES:
             batches = _divide_batch(batch, scan, MAX_SHORT_SCAN_S, executor.thread_count)
-            self._submit_parts(plan, executor, [(part, scan, 0.0) for part in batches], join_queries)
+            self._submit_parts(executor, [(part, scan, 0.0) for part in batches], join_queries)
         else:
             parts = [(batch, part, 0.0) for part in scan.divide_shards(self._count_shard_parts())]
             merge_parts = partial(merge_shards, batch, shard_count=self._searcher.shards.shard_count)
-            self._submit_parts(plan, executor, parts, merge_parts)
+            self._submit_parts(executor, parts, merge_parts)
 
     def _submit_parts(
         self,
-        plan: SearchPlan,
         executor: ScanExecutor,
         parts: list[tuple[QueryBatch, ShardScan, float]],
         combine_hits: Callable[[list[BatchHits]], BatchHits],
     ) -> None:
         """Replace the search's jobs. A part is some queries, some shards, and their expected time or 0."""
         self._cancel_operations()
-        self._jobs, self._results, site = [], {}, self._request.calling_site
+        jobs: list[Job[BatchHits]] = []
+        self._jobs, self._results, site = jobs, {}, self._request.calling_site
         for index, (batch, scan, expected_s) in enumerate(parts):
             steps = _scan_shards(batch, scan, self._snapshot_time)
-            callback = partial(self._collect_part, plan, combine_hits, index)
-            self._jobs.append(
-                Job(steps, site, self._deadline, callback, user=batch.user, expected_s=expected_s)
-            )
-            executor.submit_job(self._jobs[-1])
+            callback = partial(self._collect_part, combine_hits, index)
+            jobs.append(Job(steps, site, self._deadline, callback, user=batch.user, expected_s=expected_s))
+            executor.submit_job(jobs[-1])
         if isinstance(self._report, LocalAttempt):
             self._report.executor = executor
             self._report.jobs += self._jobs
 
     def _collect_part(
         self,
-        plan: SearchPlan,
         combine_hits: Callable[[list[BatchHits]], BatchHits],
         index: int,
         result: BatchHits | Exception,
@@ -397,18 +396,18 @@ class _LocalSearch:
                 if _is_single_step(batch := self._request.batch):
                     self._searcher.costs.record_scan(batch, sum([job.service_s for job in self._jobs]))
                 hits = combine_hits([self._results[index] for index in range(len(self._results))])
-                self._send_reply(self._searcher.create_reply(plan, hits, delay_s))
+                self._send_reply(self._searcher.create_reply(self._plan, hits, delay_s))
         elif isinstance(result, TimeoutError):
-            if self._is_last_stage or plan.scan is None:
+            if self._is_last_stage:
                 self._send_reply(ShardReply(queue_delay_s=delay_s, failure="timeout"))
             else:
-                self._submit_long_scan(plan, plan.scan)
+                self._submit_long_scan()
         elif isinstance(result, InvalidVectorError):
             self._handle_invalid_vector(result)
         elif isinstance(result, TenbridgeError):
             self._send_reply(ShardReply(queue_delay_s=delay_s, failure=classify_error(result)))
         else:
-            logger.error("search failed: shards=%s", plan.shards, exc_info=result)
+            logger.error("search failed: shards=%s", self._plan.shards, exc_info=result)
             self._send_reply(ShardReply(failure="incomplete"))
 
     def _handle_invalid_vector(self, error: InvalidVectorError) -> None:
@@ -418,17 +417,13 @@ class _LocalSearch:
         else:
             # The row was erased during the scan, whose snapshot lacks any row that has replaced it.
             self._cancel_operations()
-            self._plan_again(())
+            self.plan_scan(())
 
     def _send_reply(self, reply: ShardReply) -> None:
         report = self._report
         self.cancel()
         if report is not None:
             report(reply)
-
-
-def _do_nothing() -> None:
-    pass
 
 
 def _is_single_step(batch: QueryBatch) -> bool:

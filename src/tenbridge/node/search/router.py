@@ -7,6 +7,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
+from tenbridge.audit.timer import SharedTimer
 from tenbridge.clock import read_clock
 from tenbridge.config import SiteEntry
 from tenbridge.fanout.driver import FanoutDriver, create_shard_routes
@@ -19,7 +20,7 @@ from tenbridge.fanout.routing import (
     Route,
     Target,
 )
-from tenbridge.fanout.state import Attempt, AttemptKind, Subrequest, combine_failures
+from tenbridge.fanout.state import POLL_INTERVAL_S, Attempt, AttemptKind, Subrequest, combine_failures
 from tenbridge.node.search.local import LocalAttempt, LocalSearcher
 from tenbridge.node.search.merging import merge_shards
 from tenbridge.protocol.search import (
@@ -62,6 +63,9 @@ class ShardRoutes:
         self._cost_meter, self._hit_meter = BatchCostMeter(), BatchCostMeter()
         self.local_target = Target(network.identity.name, _LocalLink(), lambda: None)
         self._policy = policy
+        # When each search without a fan-out is examined next.
+        self._due_times: dict[_DirectSearch, float] = {}
+        self._timer = SharedTimer(self._examine_searches)
         self._site = network.get_site(site.name)
         self._create_routes()
         self._site.watch_placement(lambda: None if self._entry == self._site.entry else self._create_routes())
@@ -111,88 +115,123 @@ class ShardRoutes:
     ) -> Callable[[], None] | None:
         """Search all shards, as `SiteSearch` does. Return the function that cancels it, unless it has ended.
 
-        A node that scans all shards in its event loop needs no fan-out.
+        A node that scans all shards promptly needs no fan-out.
         """
-        (shards, route), target, started_scan = self.routes[0], self.local_target, None
-        relative_cost = self.compute_relative_cost(request.batch)
-        if len(self.routes) == 1 and request.batch.limits and route.select_target(now) is target:
-            attempt = LocalAttempt()
-            cancel = self.searcher.start_search(replace(request, shards=shards), deadline, attempt)
-            if attempt.reply is not None and attempt.reply.failure is None:
-                self.record_own_reply(route, now, relative_cost)
-                report(attempt.reply)
-                return None
-            started_scan = attempt, cancel
-            if attempt.task is not None:
-                arguments = (request, deadline, report, started_scan, on_progress)
-                return _PooledSearch(self, relative_cost, now, *arguments).cancel
-        shard_routes = self.probe_routes if request.batch.is_version_probe else self.routes
-        search = SiteSearch(
-            self, shard_routes, request, deadline, report, started_scan, on_progress, relative_cost
-        )
-        search.start_fanout(now)
-        return search.stop_fanout
+        (shards, route), batch = self.routes[0], request.batch
+        relative_cost = self.compute_relative_cost(batch)
+        if len(self.routes) > 1 or not batch.limits or route.select_target(now) is not self.local_target:
+            shard_routes = self.probe_routes if batch.is_version_probe else self.routes
+            fanout = SiteSearch(
+                self, shard_routes, request, deadline, report, None, on_progress, relative_cost
+            )
+            fanout.start_fanout(now)
+            return fanout.stop_fanout
+        search = _DirectSearch(self, request, deadline, report, on_progress, relative_cost, now)
+        search.stop = self.searcher.start_search(replace(request, shards=shards), deadline, search)
+        if search.task is not None or search.jobs:
+            self._due_times[search] = due_time = min(now + route.compute_hedge_delay(relative_cost), deadline)
+            self._timer.schedule_call(due_time)
+        elif search.reply is None or search.reply.failure is not None:
+            search.create_fanout().start_fanout(now)
+        else:
+            search.report_success(search.reply)
+            return None
+        return search.cancel
 
-    def record_own_reply(self, route: Route, start_time: float, relative_cost: float) -> None:
-        """Record the success of a search without a fan-out."""
-        route.request_count += 1
-        route.record_reply(self.local_target, start_time, read_clock(), relative_cost)
+    def remove_search(self, search: "_DirectSearch") -> bool:
+        """Return whether `search` was waiting for its scan."""
+        if self._due_times.pop(search, None) is None:
+            return False
+        if not self._due_times:
+            self._timer.cancel_call()
+        return True
+
+    def _examine_searches(self, now: float) -> None:
+        """Start the fan-outs of the late scans. Under load, most have finished or are only queued."""
+        due_times = self._due_times
+        try:
+            self.searcher.pool.collect_scans()
+            for search in [each for each, due_time in due_times.items() if due_time <= now]:
+                if search not in due_times:
+                    continue
+                if (due_time := search.compute_due_time(now)) > now:
+                    due_times[search] = due_time
+                else:
+                    search.create_fanout().resume_fanout(search.start_time, due_times.pop(search))
+        finally:
+            if due_times:
+                self._timer.schedule_call(min(due_times.values()))
 
 
-class _PooledSearch:
-    """Waits for the own scan of all shards. It becomes a `SiteSearch` only if that is late or fails."""
+def _estimate_healthy_time(own_scan: LocalAttempt, scan_s: float, now: float) -> float:
+    """Return how long a replica may take for a scan that has had `scan_s` of CPU time here."""
+    return HEDGE_FACTOR * (scan_s + own_scan.measure_queue_delay(now))
 
-    __slots__ = (
-        "_arguments",
-        "_cancel_search",
-        "_relative_cost",
-        "_routes",
-        "_shard_routes",
-        "_start_time",
-        "_timer",
-    )
+
+class _DirectSearch(LocalAttempt):
+    """The own scan of all shards. It gets a `SiteSearch` only if it is late or fails."""
+
+    __slots__ = ("_arguments", "_routes", "_shard_routes", "start_time", "stop")
+
+    stop: Callable[[], None]
 
     def __init__(
         self,
         routes: ShardRoutes,
-        relative_cost: float,
-        now: float,
         request: ShardRequest,
         deadline: float,
         report: Callable[[ShardReply], None],
-        started_scan: tuple[LocalAttempt, Callable[[], None]],
         on_progress: Callable[[], None] | None,
+        relative_cost: float,
+        now: float,
     ) -> None:
-        self._routes, self._shard_routes = routes, routes.routes
-        self._relative_cost, self._start_time = relative_cost, now
-        self._arguments = request, deadline, report, started_scan, on_progress
-        attempt, self._cancel_search = started_scan
-        attempt.report = self._receive_reply
-        delay_s = min(routes.routes[0][1].compute_hedge_delay(relative_cost), max(deadline - now, 0.0))
-        self._timer = asyncio.get_running_loop().call_later(delay_s, self._handle_timer, now + delay_s)
+        self.task = self.executor = self.reply = self.report = None
+        self.jobs = []
+        self._routes, self._shard_routes, self.start_time = routes, routes.routes, now
+        self._arguments = request, deadline, report, on_progress, relative_cost
+
+    def __call__(self, reply: ShardReply) -> None:
+        if not self._routes.remove_search(self):
+            super().__call__(reply)
+        elif reply.failure is None:
+            self.report_success(reply)
+        else:
+            self.reply = reply
+            self.create_fanout().start_fanout(read_clock())
+
+    def report_success(self, reply: ShardReply) -> None:
+        route, (_, _, report, _, relative_cost) = self._shard_routes[0][1], self._arguments
+        route.request_count += 1
+        route.record_reply(self._routes.local_target, self.start_time, read_clock(), relative_cost)
+        report(reply)
 
     def cancel(self) -> None:
-        self._timer.cancel()
-        self._arguments[3][0].discard_report()
-        self._cancel_search()
+        self._routes.remove_search(self)
+        self.report = None
+        self.stop()
 
-    def _receive_reply(self, reply: ShardReply) -> None:
-        _, _, report, (attempt, _), _ = self._arguments
-        self._timer.cancel()
-        if reply.failure is None:
-            self._routes.record_own_reply(self._shard_routes[0][1], self._start_time, self._relative_cost)
-            report(reply)
-        else:
-            attempt.reply = reply
-            self._create_fanout().start_fanout(read_clock())
+    def compute_due_time(self, now: float) -> float:
+        """Return until when a fan-out would neither hedge the scan nor report its progress."""
+        if (scan_s := self.measure_scan_time()) > MIN_SHARD_HEDGE_DELAY_S:
+            return now
+        hedge_time = self.start_time + MIN_SLOW_DELAY_S + _estimate_healthy_time(self, scan_s, now)
+        return min(hedge_time, now + POLL_INTERVAL_S, self._arguments[1])
 
-    def _handle_timer(self, due_time: float) -> None:
-        self._create_fanout().resume_fanout(self._start_time, due_time)
-
-    def _create_fanout(self) -> "SiteSearch":
-        search = SiteSearch(self._routes, self._shard_routes, *self._arguments, self._relative_cost)
-        self._cancel_search = search.stop_fanout
-        return search
+    def create_fanout(self) -> "SiteSearch":
+        request, deadline, report, on_progress, relative_cost = self._arguments
+        started_scan = self, self.stop
+        fanout = SiteSearch(
+            self._routes,
+            self._shard_routes,
+            request,
+            deadline,
+            report,
+            started_scan,
+            on_progress,
+            relative_cost,
+        )
+        self.stop = fanout.stop_fanout
+        return fanout
 
 
 class SiteSearch(FanoutDriver[Shards, ShardReply]):
@@ -305,7 +344,7 @@ class SiteSearch(FanoutDriver[Shards, ShardReply]):
         scan_s = own_scan.measure_scan_time()
         delay_s = MIN_SLOW_DELAY_S + attempt.target.link.round_trip_s
         if is_local or _has_predictable_cost(self._request.batch):
-            delay_s += HEDGE_FACTOR * (scan_s + own_scan.measure_queue_delay(read_clock()))
+            delay_s += _estimate_healthy_time(own_scan, scan_s, read_clock())
         is_running = scan_s > MIN_SHARD_HEDGE_DELAY_S and attempt.send_time + delay_s > read_clock()
         if is_running and self._on_progress is not None:
             self._on_progress()

@@ -27,7 +27,10 @@ class ShortScan:
 
     def create_lexical_search(self, batch: QueryBatch) -> LexicalSearch | None:
         terms = batch.scored_terms
-        return LexicalSearch(self._postings, terms, self._dense_limits * len(terms)) if terms else None
+        if not terms:
+            return None
+        # The constructor of a named tuple is a Python function.
+        return tuple.__new__(LexicalSearch, (self._postings, terms, self._dense_limits * len(terms)))
 
 
 class ShortScanPool:
@@ -37,9 +40,10 @@ class ShortScanPool:
         self._pool = pool = native.ScanPool(thread_count)
         self._finish_tags: dict[str, float] = {}
         self._flusher = flusher
-        asyncio.get_running_loop().add_reader(pool.fileno(), self._run_callbacks)
+        asyncio.get_running_loop().add_reader(pool.fileno(), self.collect_scans)
 
-    def _run_callbacks(self) -> None:
+    def collect_scans(self) -> None:
+        """Call the callbacks of the finished scans."""
         with self._flusher:
             self._pool.run_callbacks()
 
