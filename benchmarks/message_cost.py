@@ -113,7 +113,15 @@ class Meter:
         self.counts["evict_s"] += time.thread_time() - start_s
 
     def read_counts(self) -> Counter[str]:
-        return self.counts + Counter(loop_s=time.thread_time(), process_s=time.process_time())
+        names, values = (
+            line.split()
+            for line in Path("/proc/net/snmp").read_text().splitlines()
+            if line.startswith("Tcp:")
+        )
+        packets = int(values[names.index("OutSegs")])
+        return self.counts + Counter(
+            loop_s=time.thread_time(), process_s=time.process_time(), packets=packets
+        )
 
     def start_calls(self, network: Network, peers: list[Peer]) -> None:
         """Record the time until the last reply."""
@@ -197,6 +205,8 @@ async def run_role(
             figures.append(
                 f"{name}_us={1e6 * (counts[f'{name}_s'] - counts['evict_s']) / counts['exchanges']:.1f}"
             )
+        if arguments.tunnel:
+            figures.append(f"packets={counts['packets'] / counts['exchanges']:.2f}")
     if is_caller:
         task.cancel()
         figures.append(
@@ -215,13 +225,13 @@ def main() -> None:
     parser = argparse.ArgumentParser("python -m benchmarks.message_cost", description=__doc__)
     parser.add_argument("mode", choices=["serve", "fan-out"])
     parser.add_argument("--connections", type=int, default=64)
-    parser.add_argument("--rate", type=float, help="per second; default: 1,000 requests or 40 batches")
+    parser.add_argument("--rate", type=float, help="per second; default: 1,000 requests or 12 batches")
     parser.add_argument("--reply-gap-us", type=float, default=100, help="mean, between a fan-out's replies")
     parser.add_argument("--evict-megabytes", type=float, default=2)
     parser.add_argument("--duration", type=float, default=3, help="seconds")
     parser.add_argument("--tunnel", action="store_true")
     arguments = parser.parse_args()
-    arguments.rate = arguments.rate or (1_000 if arguments.mode == "serve" else 40)
+    arguments.rate = arguments.rate or (1_000 if arguments.mode == "serve" else 12)
     context, cores = multiprocessing.get_context("fork"), sorted(os.sched_getaffinity(0))
     if arguments.tunnel:
         context.Process(target=reflect_packets, args=(open_tunnel(), cores[:-1]), daemon=True).start()

@@ -18,4 +18,5 @@ LD_PRELOAD=$(cc -print-file-name=libasan.so) ASAN_OPTIONS=detect_leaks=0 PYTHONM
     tests/terms/test_text_properties.py tests/terms/test_hybrid_scan.py tests/encoder/test_lexical.py \
     tests/terms/test_damaged_segments.py tests/terms/test_readings.py tests/terms/test_matcher.py \
     tests/search/test_scan_pool.py tests/terms/test_key_search.py tests/terms/test_names.py \
+    tests/transport/test_frames.py tests/transport/test_streams.py tests/transport/test_network.py \
     tests/terms/test_id_hashes.py tests/terms/test_joined_numbers.py "$@"

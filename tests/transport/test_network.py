@@ -16,6 +16,7 @@ from tenbridge.errors import (
     LimitExceededError,
     NotFoundError,
     NotLeaderError,
+    OverloadedError,
     PermissionDeniedError,
     UnavailableError,
     UnreachableError,
@@ -120,6 +121,48 @@ def test_concurrent_calls_of_any_size_get_their_own_replies(run_scenario):
         requests = [bytes([number]) * 4**number for number in range(12)]
         replies = await asyncio.gather(*(peer.call(ECHO, request, 30) for request in requests))
         assert replies == [b"a-1" + request for request in requests]
+
+    run_scenario(scenario)
+
+
+def test_congested_connection_refuses_calls_and_delivers_the_queued_ones_in_order(run_scenario, monkeypatch):
+    monkeypatch.setattr("tenbridge.transport.connection.MAX_QUEUED_BYTES", 1 << 20)
+
+    async def scenario(testbed):
+        server, received, replies = await testbed.start_server("a-0", echo_request), [], []
+        method = Method("store", bytes, bytes, ECHO.callers)
+        server.register_callback(method, lambda call, body: (received.append(body), call.reply(b"")))
+        peer = testbed.create_network("a-1").get_peer("a-0")
+        await peer.call(ECHO, b"", 30)
+        (connection,), sent = server._dispatcher.connections, []
+        connection._transport.pause_reading()
+        while not peer.list_connections()[0].is_congested:
+            sent.append(bytes([len(sent) % 256]) * 300_001)
+            with peer.flusher:
+                peer.start_call(method, msgspec.msgpack.encode(sent[-1]), 600, replies.append)
+        with pytest.raises(OverloadedError, match="send queue"):
+            await peer.call(ECHO, b"", 30)
+        connection._transport.resume_reading()
+        await wait_until(lambda: len(replies) == len(sent))
+        assert (received, set(replies)) == (sent, {b""})
+        assert await peer.call(ECHO, b"!", 30) == b"a-1!"
+
+    run_scenario(scenario)
+
+
+def test_reset_during_a_large_frame_fails_its_call_and_leaves_no_partial_frame(run_scenario):
+    async def scenario(testbed):
+        server, replies = await testbed.start_server("a-0", echo_request), []
+        peer = testbed.create_network("a-1").get_peer("a-0")
+        await peer.call(ECHO, b"", 30)
+        (connection,) = server._dispatcher.connections
+        with peer.flusher:
+            peer.start_call(ECHO, msgspec.msgpack.encode(bytes(20 << 20)), 600, replies.append)
+        # Closing a socket with unread input sends a reset.
+        connection.close()
+        await wait_until(lambda: replies and peer.is_connected)
+        assert [type(each) for each in replies] == [UnreachableError]
+        assert await peer.call(ECHO, b"!", 30) == b"a-1!"
 
     run_scenario(scenario)
 

@@ -8,16 +8,14 @@ from collections.abc import Callable
 from contextlib import suppress
 from typing import Any
 
-# A read of this size returns a whole TLS record.
-RECORD_BYTES = 16 * 1024
-# A memory buffer never shrinks, so large writes pass through it in pieces.
-WRITE_PIECE_BYTES = 256 * 1024
+from tenbridge._native.framing import RECORD_BYTES, WRITE_PIECE_BYTES
 
 
 class TlsSession:
     """One end of a connection. Its owner passes received bytes to `store_bytes`.
 
     `is_ended` says whether the other end has closed the session, or the session has failed with `error`.
+    A `FrameStream` replaces `decrypt_bytes` and `encrypt_bytes`, and sets neither attribute.
     """
 
     def __init__(
@@ -28,13 +26,14 @@ class TlsSession:
         server_side: bool,
         server_hostname: str | None = None,
     ) -> None:
-        self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
-        self.ssl_object = context.wrap_bio(self._incoming, self._outgoing, server_side, server_hostname)
+        self.incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
+        self.ssl_object = context.wrap_bio(self.incoming, self._outgoing, server_side, server_hostname)
         # `SSLObject.read` and `write` only pass their arguments to this object, at the cost of a Python call.
         unwrapped = getattr(self.ssl_object, "_sslobj", self.ssl_object)
-        self._read_plaintext: Callable[[int], bytes] = unwrapped.read
-        self._write_plaintext: Callable[[Any], int] = unwrapped.write
-        self.store_bytes: Callable[[bytes | memoryview], object] = self._incoming.write
+        self.read_plaintext: Callable[[int], bytes] = unwrapped.read
+        self.write_plaintext: Callable[[Any], int] = unwrapped.write
+        self.store_bytes: Callable[[bytes | memoryview], object] = self.incoming.write
+        self.take_records = self._outgoing.read
         self.is_ended = False
         self.error: ssl.SSLError | None = None
         self._write_records = write_records
@@ -64,11 +63,11 @@ class TlsSession:
         size = expected_bytes if 0 < expected_bytes < RECORD_BYTES else RECORD_BYTES
         has_unread_plaintext = False
         try:
-            while has_unread_plaintext or self._incoming.pending:
-                if not (part := self._read_plaintext(size)):
+            while has_unread_plaintext or self.incoming.pending:
+                if not (part := self.read_plaintext(size)):
                     self.is_ended = True
                     break
-                if not parts and len(part) < size and not self._incoming.pending:
+                if not parts and len(part) < size and not self.incoming.pending:
                     return part
                 parts.append(part)
                 has_unread_plaintext = len(part) == size < RECORD_BYTES
@@ -82,9 +81,9 @@ class TlsSession:
     def encrypt_bytes(self, plaintext: "bytes | bytearray | memoryview[Any]") -> bytes:
         """Return the records that remain to be written. Those of a large `plaintext` are written at once."""
         if len(plaintext) <= WRITE_PIECE_BYTES:
-            self._write_plaintext(plaintext)
+            self.write_plaintext(plaintext)
             return self._outgoing.read()
         for offset in range(0, len(plaintext), WRITE_PIECE_BYTES):
-            self._write_plaintext(plaintext[offset : offset + WRITE_PIECE_BYTES])
+            self.write_plaintext(plaintext[offset : offset + WRITE_PIECE_BYTES])
             self._write_records(self._outgoing.read())
         return b""

@@ -4,16 +4,17 @@ import asyncio
 import logging
 import socket
 import ssl
-from typing import Any, cast
+from typing import cast
 
 import msgspec
 
+from tenbridge._native.framing import FrameStream
 from tenbridge.errors import TenbridgeError
 from tenbridge.protocol.method import Identity
 from tenbridge.security.tls import TrustStore
 from tenbridge.security.tls_session import TlsSession
 from tenbridge.transport.flushing import Flusher
-from tenbridge.transport.frames import FrameParser, get_wire_version
+from tenbridge.transport.frames import get_wire_version
 
 logger = logging.getLogger(__name__)
 
@@ -29,21 +30,23 @@ _SOCKET_OPTIONS = (
 )
 
 
-class Connection(asyncio.Protocol):
+class Connection(FrameStream, asyncio.Protocol):
     """Subclasses implement one direction: outgoing calls or incoming calls."""
 
+    # The interpreter does not specialise the access to the dictionary of a native type's subclass.
+    __slots__ = (
+        "_context", "_handshake_timer", "_loop", "_tls", "_transport", "_trust_store", "certificate",
+        "close_error", "close_reason", "is_congested", "remote_identity", "wire_version",
+    )  # fmt: skip
+
     def __init__(self, trust_store: TrustStore, context: ssl.SSLContext, flusher: Flusher) -> None:
-        self.is_open = False
+        super().__init__(flusher)
         self.is_congested = False
         self.close_reason = "the connection was closed"
         self.close_error: Exception | None = None
         self._trust_store = trust_store
         self._loop = asyncio.get_running_loop()
         self._context = context
-        self._parser = FrameParser(self.handle_frame)
-        self._queue: list[bytes] = []
-        self._flusher = flusher
-        self.unhandled_frames: list[Any] = []
 
     def accept_identity(self, identity: Identity) -> None:
         """Raise AuthenticationError to refuse the other end."""
@@ -61,6 +64,7 @@ class Connection(asyncio.Protocol):
         self._transport = cast(asyncio.Transport, transport)
         is_server = self._context.protocol == ssl.PROTOCOL_TLS_SERVER
         self._tls = TlsSession(self._context, self._transport.write, server_side=is_server)
+        self.attach_session(self._tls, self._transport.write)
         self._transport.set_write_buffer_limits(MAX_QUEUED_BYTES, MAX_QUEUED_BYTES // 2)
         self._handshake_timer = self._loop.call_later(HANDSHAKE_TIMEOUT_S, self.close)
         for option in _SOCKET_OPTIONS:
@@ -77,49 +81,21 @@ class Connection(asyncio.Protocol):
     def resume_writing(self) -> None:
         self.is_congested = False
 
-    def data_received(self, data: bytes) -> None:
-        tls = self._tls
-        tls.store_bytes(data)
-        with self._flusher:
-            if not self.is_open and not self._continue_handshake():
-                return
-            plaintext = tls.decrypt_bytes(len(data))
-            if tls.is_ended:
-                self.close() if tls.error is None else self._close_with_error(tls.error)
-            try:
-                self._parser.feed_bytes(plaintext)
-            except (TenbridgeError, msgspec.DecodeError) as error:
-                self._close_with_error(error)
-            if self.unhandled_frames:
-                self.finish_reading()
-
-    def send_frame(self, header: bytes, body: bytes) -> None:
-        if not self._queue:
-            self._flusher.add_writer(self._write_queue)
-        self._queue += (header, body)
-
-    def _write_queue(self) -> None:
-        plaintext = b"".join(self._queue)
-        self._queue.clear()
-        try:
-            if self.is_open and (records := self._tls.encrypt_bytes(plaintext)):
-                self._transport.write(records)
-        # A transport that has failed raises RuntimeError until it has reported the loss of its connection.
-        except (OSError, RuntimeError):
-            self.close()
+    def handle_read_error(self, error: BaseException) -> None:
+        if not isinstance(error, ssl.SSLError | TenbridgeError | msgspec.DecodeError):
+            raise error
+        self._close_with_error(error)
 
     def close(self) -> None:
         self.is_open = False
         self._transport.abort()
 
-    def _continue_handshake(self) -> bool:
-        """Return whether the connection is now open."""
+    def continue_handshake(self) -> None:
         try:
             if self._tls.continue_handshake():
                 self._authenticate_peer()
         except (ssl.SSLError, TenbridgeError) as error:
             self._close_with_error(error)
-        return self.is_open
 
     def _authenticate_peer(self) -> None:
         self._handshake_timer.cancel()

@@ -49,6 +49,8 @@ PING_TIMEOUT_S = 2.0
 
 
 class ClientConnection(Connection):
+    __slots__ = ("_calls", "_peer", "closed", "handshake_ended")
+
     def __init__(self, trust_store: TrustStore, context: ssl.SSLContext, channel: "Channel") -> None:
         super().__init__(trust_store, context, channel.peer.flusher)
         self.handshake_ended = asyncio.Event()

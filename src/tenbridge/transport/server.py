@@ -165,6 +165,8 @@ def translate_error(method_name: str, error: Exception) -> TenbridgeError:
 
 
 class ServerConnection(Connection):
+    __slots__ = ("_dispatcher", "_permitted", "_sender", "caller", "calls")
+
     caller: Identity
     unhandled_frames: list[tuple[IncomingCall, int | None, int, bytes]]
 
