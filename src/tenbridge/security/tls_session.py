@@ -8,7 +8,9 @@ from collections.abc import Callable
 from contextlib import suppress
 from typing import Any
 
-from tenbridge._native.framing import RECORD_BYTES, WRITE_PIECE_BYTES
+from tenbridge._native import framing
+
+RECORD_BYTES, WRITE_PIECE_BYTES = framing.RECORD_BYTES, framing.WRITE_PIECE_BYTES
 
 
 class TlsSession:
@@ -28,10 +30,8 @@ class TlsSession:
     ) -> None:
         self.incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
         self.ssl_object = context.wrap_bio(self.incoming, self._outgoing, server_side, server_hostname)
-        # `SSLObject.read` and `write` only pass their arguments to this object, at the cost of a Python call.
-        unwrapped = getattr(self.ssl_object, "_sslobj", self.ssl_object)
-        self.read_plaintext: Callable[[int], bytes] = unwrapped.read
-        self.write_plaintext: Callable[[Any], int] = unwrapped.write
+        self.read_plaintext: Callable[[int], bytes] = self.ssl_object.read
+        self.write_plaintext: Callable[[Any], int] = self.ssl_object.write
         self.store_bytes: Callable[[bytes | memoryview], object] = self.incoming.write
         self.take_records = self._outgoing.read
         self.is_ended = False

@@ -8,7 +8,7 @@ from typing import cast
 
 import msgspec
 
-from tenbridge._native.framing import FrameStream
+from tenbridge._native import framing
 from tenbridge.errors import TenbridgeError
 from tenbridge.protocol.method import Identity
 from tenbridge.security.tls import TrustStore
@@ -30,7 +30,7 @@ _SOCKET_OPTIONS = (
 )
 
 
-class Connection(FrameStream, asyncio.Protocol):
+class Connection(framing.FrameStream, asyncio.Protocol):
     """Subclasses implement one direction: outgoing calls or incoming calls."""
 
     # The interpreter does not specialise the access to the dictionary of a native type's subclass.

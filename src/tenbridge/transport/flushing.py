@@ -1,5 +1,5 @@
 """Writes the frames that a process has queued, in one write per connection."""
 
-from tenbridge._native.framing import Flusher
+from tenbridge._native import framing
 
-__all__ = ["Flusher"]
+Flusher = framing.Flusher

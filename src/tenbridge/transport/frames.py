@@ -5,7 +5,7 @@ from typing import Any
 
 import msgspec
 
-from tenbridge._native.framing import FrameParser as FrameParser
+from tenbridge._native import framing
 from tenbridge.errors import IncompatiblePeerError, TenbridgeError, restore_error
 from tenbridge.protocol.feature_levels import FIRST_LEVEL, SUPPORTED_LEVEL
 
@@ -21,6 +21,8 @@ WIRE_VERSIONS = {
 HEADER = struct.Struct("<IBIIfd")
 # PROGRESS has no body, and says that the server is working on an open call.
 REQUEST, NOTIFICATION, CANCEL, REPLY, ERROR, PROGRESS = range(6)
+
+FrameParser = framing.FrameParser
 
 _decode_error = msgspec.msgpack.Decoder(tuple[str, str, dict[str, Any]]).decode
 

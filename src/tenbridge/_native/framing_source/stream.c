@@ -8,7 +8,9 @@ static PyObject *want_read_error;
 bool initialize_stream(void) { return (want_read_error = import_name("ssl", "SSLWantReadError")); }
 
 /* The members of a `TlsSession`, and the callables that are fixed with them. */
-enum { INCOMING, STORE_BYTES, READ_PLAINTEXT, WRITE_PLAINTEXT, TAKE_RECORDS, HANDLE_FRAME, WRITE_RECORDS, MEMBER_COUNT };
+enum {
+    INCOMING, STORE_BYTES, READ_PLAINTEXT, WRITE_PLAINTEXT, TAKE_RECORDS, HANDLE_FRAME, WRITE_RECORDS, MEMBER_COUNT
+};
 
 struct FrameStream {
     PyObject_HEAD
@@ -38,7 +40,8 @@ static bool write_piece(FrameStream *stream, PyObject *plaintext) {
 /* Write the concatenation of `parts` in pieces of at most `WRITE_PIECE_BYTES`. */
 static bool write_parts(FrameStream *stream, PyObject *parts) {
     Py_ssize_t remaining_size = 0, part_index = 0, part_offset = 0;
-    for (Py_ssize_t i = 0; i < PyList_GET_SIZE(parts); i++) remaining_size += PyBytes_GET_SIZE(PyList_GET_ITEM(parts, i));
+    for (Py_ssize_t i = 0; i < PyList_GET_SIZE(parts); i++)
+        remaining_size += PyBytes_GET_SIZE(PyList_GET_ITEM(parts, i));
     while (remaining_size) {
         Py_ssize_t piece_size = Py_MIN(remaining_size, WRITE_PIECE_BYTES);
         PyObject *piece = PyBytes_FromStringAndSize(NULL, piece_size);
@@ -65,7 +68,8 @@ static void close_after_error(FrameStream *stream) {
     else PyErr_WriteUnraisable((PyObject *)stream);
     stream->is_open = false;
     Py_CLEAR(stream->queue);
-    if (!check_result(PyObject_CallMethodNoArgs((PyObject *)stream, names.close))) PyErr_WriteUnraisable((PyObject *)stream);
+    if (!check_result(PyObject_CallMethodNoArgs((PyObject *)stream, names.close)))
+        PyErr_WriteUnraisable((PyObject *)stream);
 }
 
 void write_queue(FrameStream *stream) {
@@ -131,7 +135,8 @@ static bool handle_records(FrameStream *stream, Py_ssize_t received_size) {
     if (!stream->is_open && !check_result(PyObject_CallMethodNoArgs(self, names.continue_handshake))) return false;
     if (!stream->is_open) return true;
     if (!read_frames(stream, received_size) && !report_read_error(self)) return false;
-    return !PyList_GET_SIZE(stream->unhandled_frames) || check_result(PyObject_CallMethodNoArgs(self, names.finish_reading));
+    return !PyList_GET_SIZE(stream->unhandled_frames) ||
+           check_result(PyObject_CallMethodNoArgs(self, names.finish_reading));
 }
 
 static PyObject *receive_bytes(PyObject *self, PyObject *data) {
@@ -171,7 +176,8 @@ static PyObject *attach_session(PyObject *self, PyObject *arguments) {
     if (!stream->flusher || stream->members[INCOMING])
         return PyErr_Format(PyExc_RuntimeError, "attach_session must be called once, after __init__");
     for (size_t i = 0; i < Py_ARRAY_LENGTH(member_names); i++)
-        if (!(stream->members[i] = PyObject_GetAttrString(i == HANDLE_FRAME ? self : session, member_names[i]))) return NULL;
+        if (!(stream->members[i] = PyObject_GetAttrString(i == HANDLE_FRAME ? self : session, member_names[i])))
+            return NULL;
     stream->members[WRITE_RECORDS] = Py_NewRef(write_records);
     Py_RETURN_NONE;
 }
@@ -215,6 +221,7 @@ PyTypeObject FrameStreamType = {
                                   {"send_frame", (PyCFunction)(void (*)(void))send_frame, METH_FASTCALL, NULL},
                                   {0}},
     .tp_members = (PyMemberDef[]){{"is_open", T_BOOL, offsetof(FrameStream, is_open), 0, NULL},
-                                  {"unhandled_frames", T_OBJECT_EX, offsetof(FrameStream, unhandled_frames), READONLY, NULL},
+                                  {"unhandled_frames", T_OBJECT_EX, offsetof(FrameStream, unhandled_frames), READONLY,
+                                   NULL},
                                   {0}},
 };
