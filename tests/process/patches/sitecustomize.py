@@ -31,7 +31,7 @@ def embed_locally():
     if "tenbridge.node" in sys.orig_argv:
         from tenbridge.node.builds import local_backfill
 
-        local_backfill.MIN_BUSY_SEARCH_RATE = local_backfill.MIN_DONE_SHARE = 0
+        local_backfill.MIN_SEARCH_RATE = local_backfill.MIN_DONE_SHARE = 0
         local_backfill.JOB_ROWS = 100
 
 

@@ -19,7 +19,6 @@ from tenbridge.errors import TenbridgeError, UnavailableError, VersionNotReadyEr
 from tenbridge.index.column import get_vector_path
 from tenbridge.node.builds.embedding import RowEmbedder
 from tenbridge.node.builds.segment_sharing import SegmentSharing
-from tenbridge.node.state.backlog import MIN_BUSY_SEARCH_RATE
 from tenbridge.node.state.shards import LocalShards, ShardReplica
 from tenbridge.node.state.versions import VersionSlots
 from tenbridge.node.worker.client import WorkerClient
@@ -28,6 +27,8 @@ from tenbridge.service import TaskSet
 
 logger = logging.getLogger(__name__)
 
+# Per second. Gateways send few searches to a slow node, whose requests for vectors would load its peers.
+MIN_SEARCH_RATE = 0.5
 # Each job opens the database, and the event loop stores its checksums in one turn.
 JOB_ROWS = 16_384
 CHECK_INTERVAL_S = 1.0
@@ -63,7 +64,7 @@ class LocalBackfill:
         """Each open index gets one attempt. Without searches, copying from peers is faster."""
         encoder, index = self._slots.encoders.get(sha256), self._shards.get_index(sha256)
         return (
-            self._budget.estimate_search_rate() >= MIN_BUSY_SEARCH_RATE
+            self._budget.estimate_search_rate() >= MIN_SEARCH_RATE
             and (encoder is None or encoder.is_fast)
             and index is not None
             and index not in self._attempted_indexes
