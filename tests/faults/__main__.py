@@ -68,6 +68,7 @@ def parse_arguments():
         "--audit", action="store_true", help="add crashes after responses; check audit logs"
     )
     topology.add_argument("--skewed-clocks", action="store_true", help="each start of a node steps its clock")
+    topology.add_argument("--local-backfill", action="store_true", help="each node embeds every new version")
     topology.add_argument("--sites", type=int, default=4)
     topology.add_argument("--shards", type=int, default=4)
     topology.add_argument("--gateway-processes", type=int, default=1, help="each gateway's min_processes")
@@ -201,6 +202,8 @@ def list_cluster_options(arguments):
     settings = SETTINGS | {"min_coverage": arguments.min_coverage, "round_timeout_s": arguments.round_timeout}
     if arguments.full_recall:
         settings["recall_target"] = 1.0
+    if arguments.local_backfill:
+        del settings["reembed_rate_limit"]
     if arguments.spares:
         settings["repair_delay_s"] = REPAIR_DELAY_S
     return [
@@ -235,7 +238,9 @@ def run_locally(arguments):
             await machine.stop_cluster()
             shutil.rmtree(output_directory / "old_disks", ignore_errors=True)
 
-    with apply_patches("skew_node_wall_clock") if arguments.skewed_clocks else nullcontext():
+    patches = {"skew_node_wall_clock": arguments.skewed_clocks, "embed_locally": arguments.local_backfill}
+    patch_names = [name for name, is_enabled in patches.items() if is_enabled]
+    with apply_patches(*patch_names) if patch_names else nullcontext():
         recorder = asyncio.run(run_cluster())
     with recorder:
         if arguments.audit:
