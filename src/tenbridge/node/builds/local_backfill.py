@@ -109,6 +109,7 @@ class LocalBackfill:
                     ]
                 )
                 monitor.cancel()
+            logger.info("the worker has embedded the stored rows for sha256=%s", sha256)
         except* (TenbridgeError, OSError) as errors:
             logger.info("the backfill of sha256=%s continues with peers: %r", sha256, errors.exceptions[0])
 
