@@ -2,6 +2,7 @@ import asyncio
 import itertools
 from functools import partial
 from types import SimpleNamespace
+from unittest.mock import MagicMock
 
 import msgspec
 import numpy as np
@@ -25,6 +26,7 @@ from tenbridge.gateway.search.engine import SearchEngine
 from tenbridge.gateway.search.metrics import SearchMetrics
 from tenbridge.gateway.search.queries import Query, Scope
 from tenbridge.gateway.search.responses import ResponseBudget
+from tenbridge.gateway.search.scatter import Scatter
 from tenbridge.gateway.search.versions import VersionTracker
 from tenbridge.index.hits import NO_HITS
 from tenbridge.protocol.api import MissingSite, SearchRequest
@@ -523,6 +525,53 @@ def test_surviving_documents_are_fetched_during_the_wait_for_a_distant_site(run_
             own_hits = [hit for hit in result.hits if hit.site == "site-00"]
             assert [hit.text for hit in own_hits] == [f"text of {hit.id}" for hit in own_hits]
             assert (len(own_hits), len(requests)) == (3, early_count)
+
+    run_scenario(scenario)
+
+
+def test_documents_are_fetched_early_also_after_a_late_reply_of_the_own_site(run_scenario, monkeypatch):
+    async def scenario(gateway):
+        read_rows, requests, waiting_sites = gateway.read_rows, [], []
+        gateway.read_rows = lambda shard_rows: requests.append(shard_rows) or read_rows(shard_rows)
+        wait_for_reply = Scatter.wait_for_reply
+        monkeypatch.setattr(
+            Scatter,
+            "wait_for_reply",
+            lambda scatter, site: waiting_sites.append(site) or wait_for_reply(scatter, site),
+        )
+        monkeypatch.setattr(document_fetch, "PREFETCH_DELAY_S", LONG_TIMEOUT_MS)
+
+        def send_reply(site):
+            del gateway.scripted_replies[site]
+            peer = next(peer for peer in gateway.network.sites[site] if peer.open_calls)
+            peer._deliver_result(min(peer.open_calls), gateway.answer(site, peer.requests[0]))
+
+        gateway.scripted_replies = {"site-00": None, "site-03": None}
+        for peer in gateway.network.sites["site-03"]:
+            peer.round_trip_s = 0.02
+        search = asyncio.create_task(gateway.search(k=12, min_coverage=1))
+        await wait_until(lambda: waiting_sites)
+        send_reply("site-00")
+        own_peers = gateway.network.sites["site-00"]
+        await wait_until(lambda: requests and not any(peer.open_calls for peer in own_peers))
+        early_count = len(requests)
+        send_reply("site-03")
+        own_hits = [hit for hit in (await search).hits if hit.site == "site-00"]
+        assert [hit.text for hit in own_hits] == [f"text of {hit.id}" for hit in own_hits]
+        assert (len(own_hits), len(requests)) == (3, early_count)
+
+    run_scenario(scenario)
+
+
+def test_requests_to_the_farthest_sites_are_written_before_the_others_are_encoded(run_scenario):
+    async def scenario(gateway):
+        answer, events = gateway.answer, []
+        gateway.answer = lambda site, request: events.append(site) or answer(site, request)
+        gateway.network.flusher = MagicMock(run_writers=lambda: events.append("write"))
+        for peer in gateway.network.sites["site-02"]:
+            peer.round_trip_s = 30
+        await gateway.search()
+        assert events == ["site-02", "site-02", "write", "site-00", "site-01", "site-03"]
 
     run_scenario(scenario)
 

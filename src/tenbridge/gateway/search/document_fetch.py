@@ -73,8 +73,15 @@ class DocumentFetcher:
         """`round_trip_s` is that of the farthest site. Call the result when `scatter` has its own."""
 
         def start_early_fetch() -> None:
-            if (fetch := self._start_early_fetch(scatter, limits)) is not None:
+            if self._site.name not in scatter.replies:
+                cancellations.append(self._tasks.spawn(fetch_after_reply(), "fetch documents early").cancel)
+            elif (fetch := self._start_early_fetch(scatter, limits)) is not None:
                 cancellations.append(fetch.stop_fanout)
+
+        async def fetch_after_reply() -> None:
+            await scatter.wait_for_reply(self._site.name)
+            if scatter.has_pending():
+                start_early_fetch()
 
         def start_prefetch() -> None:
             task = self._tasks.spawn(self._prefetch_documents(scatter, limits), "prefetch documents")
@@ -92,8 +99,8 @@ class DocumentFetcher:
 
     def _start_early_fetch(self, scatter: Scatter, limits: tuple[int, ...]) -> "DocumentFetch | None":
         """Add the documents of the own hits that survive the replies so far."""
-        reply = scatter.replies.get(site := self._site.name)
-        if reply is None or reply.hits.documents is not None:
+        reply = scatter.replies[site := self._site.name]
+        if reply.hits.documents is not None:
             return None
         other_blocks = [each.hits.block for each in scatter.replies.values() if each is not reply]
         try:

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from tenbridge.clock import read_clock
 from tenbridge.errors import CorruptionError
 from tenbridge.fanout.flat import FlatFanout
-from tenbridge.fanout.routing import Target
+from tenbridge.fanout.routing import Route, Target
 from tenbridge.fanout.state import Attempt, Subrequest, combine_failures
 from tenbridge.gateway.search.metrics import SearchMetrics
 from tenbridge.gateway.search.outcome import Outcome, SiteResults
@@ -107,18 +107,28 @@ class Scatter(FlatFanout[SiteReply]):
             self._urgent_round_trip_s = routes.urgent_round_trip_s
         with routes.network.flusher:
             backup_count = self.start_calls(
-                routes.list_farthest_first(self._record.members),
-                routes.backup_round_trip_s if sends_backups else math.inf,
+                self._iterate_routes(), routes.backup_round_trip_s if sends_backups else math.inf
             )
         metrics.batches.inc()
         metrics.site_requests.inc(len(self.first_calls))
         metrics.site_backups.inc(backup_count)
         return self._result
 
+    def _iterate_routes(self) -> Iterator[tuple[str, Route]]:
+        """The farthest sites set the latency, so their requests leave before the others are encoded.
+
+        A write after each site would cost more: writes that follow each other share the receiver's wake-up.
+        """
+        routes = self._context.routes
+        urgent_routes, other_routes = routes.list_farthest_first(self._record.members)
+        yield from urgent_routes
+        routes.network.flusher.run_writers()
+        yield from other_routes
+
     async def wait_for_reply(self, site: str) -> SiteReply:
         """Never returns if `site` fails."""
         while site not in self.replies:
-            self._reply_event = asyncio.Event()
+            self._reply_event = self._reply_event or asyncio.Event()
             await self._reply_event.wait()
         return self.replies[site]
 
@@ -126,6 +136,7 @@ class Scatter(FlatFanout[SiteReply]):
         self.replies[site] = reply
         if self._reply_event is not None:
             self._reply_event.set()
+            self._reply_event = None
 
     async def repeat_with_documents(self, site: str) -> None:
         """Replace the reply of `site` by that of a new scan, which reads the documents itself."""
