@@ -256,7 +256,7 @@ class SiteReply(Struct, frozen=True, array_like=True, gc=False):
 
     Without a `failure`, `hits` covers every shard. `record` is set when it supersedes the gateway's.
     `queue_delay_s` is the time that the batch waited for event loops and scan threads, and `loop_lag_s` the
-    part of it at this node's event loop.
+    part of it that fewer messages would save at this node's event loop.
     While a node `is_catching_up`, it still answers, but the site's other nodes do so faster.
     The last `refused_count` queries exceed the caller's quota, and have no hits.
     """

@@ -262,7 +262,7 @@ class SearchService:
             queue_delay_s,
             self._readiness.is_catching_up(),
             refused_count,
-            lag_s,
+            self._lag_meter.backlog_s,
         )
         call.reply(reply)
         is_final = result.failure in (None, "limit_exceeded")
