@@ -539,7 +539,6 @@ def test_documents_are_fetched_early_also_after_a_late_reply_of_the_own_site(run
             "wait_for_reply",
             lambda scatter, site: waiting_sites.append(site) or wait_for_reply(scatter, site),
         )
-        monkeypatch.setattr(document_fetch, "PREFETCH_DELAY_S", LONG_TIMEOUT_MS)
 
         def send_reply(site):
             del gateway.scripted_replies[site]
@@ -559,6 +558,34 @@ def test_documents_are_fetched_early_also_after_a_late_reply_of_the_own_site(run
         own_hits = [hit for hit in (await search).hits if hit.site == "site-00"]
         assert [hit.text for hit in own_hits] == [f"text of {hit.id}" for hit in own_hits]
         assert (len(own_hits), len(requests)) == (3, early_count)
+
+    run_scenario(scenario)
+
+
+@pytest.mark.parametrize("is_dead_early", [False, True])
+def test_early_fetch_that_outlasts_the_scatter_is_awaited(run_scenario, is_dead_early):
+    async def scenario(gateway):
+        read_rows, requests, outcomes = gateway.read_rows, [], []
+        gateway.read_rows, gateway.scripted_replies["site-03"] = requests.append, None
+        record_batch = gateway.engine._record_batch
+        gateway.engine._record_batch = lambda *arguments: outcomes.append(record_batch(*arguments))
+        for peer in gateway.network.sites["site-03"]:
+            peer.round_trip_s = 0.02
+        search = asyncio.create_task(gateway.search(k=12, min_coverage=1, trace=True))
+        await wait_until(lambda: requests)
+        early_peer = next(peer for peer in gateway.network.sites["site-00"] if peer.open_calls)
+        early_call_id = min(early_peer.open_calls)
+        del gateway.scripted_replies["site-03"]
+        peer = next(peer for peer in gateway.network.sites["site-03"] if peer.open_calls)
+        peer._deliver_result(min(peer.open_calls), gateway.answer("site-03", peer.requests[0]))
+        await wait_until(lambda: outcomes)
+        assert {len(shard_rows) for shard_rows in requests} == {4}
+        gateway.read_rows = read_rows
+        early_peer._deliver_result(early_call_id, [None] * 4 if is_dead_early else read_rows(requests[0]))
+        result = await search
+        own_hits = [hit for hit in result.hits if hit.site == "site-00"]
+        assert [hit.text for hit in own_hits] == [f"text of {hit.id}" for hit in own_hits]
+        assert (len(own_hits), result.trace.rerun_count) == (3, 0)
 
     run_scenario(scenario)
 

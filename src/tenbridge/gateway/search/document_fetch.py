@@ -1,7 +1,7 @@
 """Reads the own site's documents after the merge, which few of that site's hits survive."""
 
 import asyncio
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from typing import Any
 
 from msgspec.structs import replace
@@ -34,6 +34,16 @@ MIN_EARLY_FETCH_ROUND_TRIP_S = 0.01
 _Rows = dict[str, tuple[int, int]]
 
 
+class EarlyFetch:
+    """Holds a batch's fetch from before the merge, which may outlast the scatter."""
+
+    fetch: "DocumentFetch | None" = None
+
+    def stop_fetch(self) -> None:
+        if self.fetch is not None:
+            self.fetch.stop_fanout()
+
+
 class DocumentFetcher:
     def __init__(self, network: Network, consortium: Consortium, tasks: TaskSet) -> None:
         self._network = network
@@ -49,12 +59,15 @@ class DocumentFetcher:
         site.watch_placement(update_routes)
         self._cost_meter = BatchCostMeter(REMOTE_COST_EXPONENT)
 
-    def start_fetch(self, outcome: Outcome, deadline: float) -> "tuple[set[int], DocumentFetch | None]":
-        """Return the indexes of the queries with own hits, and the fetch that adds their documents."""
+    def create_fetch(
+        self, outcome: Outcome, early: EarlyFetch, deadline: float
+    ) -> tuple[set[int], Awaitable[None] | None]:
+        """Return the indexes of the queries that lack own documents, and the coroutine that adds those."""
         if self._site.name not in outcome.covered_sites:
             return set(), None
         site_index = outcome.covered_sites.index(self._site.name)
-        documents = outcome.site_hits[site_index].documents or {}
+        if (documents := outcome.site_hits[site_index].documents) is None:
+            documents = {}
         rows_by_query = {
             index: missing_rows
             for index, rows in _find_surviving_rows(outcome, site_index).items()
@@ -65,18 +78,27 @@ class DocumentFetcher:
         # A reply that reaches its size limit then omits the documents of the largest queries.
         rows = {key: row for each in sorted(rows_by_query.values(), key=len) for key, row in each.items()}
         outcome.site_hits[site_index] = replace(outcome.site_hits[site_index], documents=documents)
-        return set(rows_by_query), self._fetch_rows(rows, documents, deadline)
+        return set(rows_by_query), self._add_documents(rows, documents, early.fetch, deadline)
+
+    async def _add_documents(
+        self, rows: _Rows, documents: dict[str, bytes], early_fetch: "DocumentFetch | None", deadline: float
+    ) -> None:
+        """A new fetch would repeat the round trip of `early_fetch`, and its wait for a stalled node."""
+        if early_fetch is not None and early_fetch.documents is documents and early_fetch.is_reading(rows):
+            await early_fetch.wait_for_result()
+        if rows := {key: row for key, row in rows.items() if key not in documents}:
+            await self._fetch_rows(rows, documents, deadline).wait_for_result()
 
     def schedule_fetches(
-        self, scatter: Scatter, limits: tuple[int, ...], round_trip_s: float
+        self, scatter: Scatter, limits: tuple[int, ...], round_trip_s: float, early: EarlyFetch
     ) -> Callable[[object], None]:
         """`round_trip_s` is that of the farthest site. Call the result when `scatter` has its own."""
 
         def start_early_fetch() -> None:
-            if self._site.name not in scatter.replies:
+            if self._site.name in scatter.replies:
+                early.fetch = self._start_early_fetch(scatter, limits)
+            else:
                 cancellations.append(self._tasks.spawn(fetch_after_reply(), "fetch documents early").cancel)
-            elif (fetch := self._start_early_fetch(scatter, limits)) is not None:
-                cancellations.append(fetch.stop_fanout)
 
         async def fetch_after_reply() -> None:
             await scatter.wait_for_reply(self._site.name)
@@ -214,6 +236,9 @@ class DocumentFetch(FanoutDriver[_Rows, list[bytes | None]]):
             await self.finished.wait()
         finally:
             self.stop_fanout()
+
+    def is_reading(self, rows: _Rows) -> bool:
+        return rows.keys() <= {key for subrequest in self.pending for key in subrequest.unit}
 
     def send_attempt(self, attempt: Attempt[_Rows]) -> Callable[[], object]:
         return self.call_target(attempt, READ_ROWS, list(attempt.subrequest.unit.values()))
