@@ -125,11 +125,11 @@ def test_access_is_not_granted_when_its_record_is_the_first_failed_write(cluster
 def test_request_is_refused_when_its_record_is_the_first_failed_write(tmp_path, monkeypatch, is_search):
     audit, handler = open_log(tmp_path), AsyncMock(return_value=web.Response())
 
-    async def fail_flush():
+    def fail_flush(callback):
         audit.write_failure = "No space left on device"
-        raise OSError(audit.write_failure)
+        callback(OSError(audit.write_failure))
 
-    monkeypatch.setattr(audit, "flush", fail_flush)
+    monkeypatch.setattr(audit, "start_flush", fail_flush)
     options = {"is_read_only": True, "decode_timeout": lambda body: 60} if is_search else {}
     assert fetch_status(RevocableAuthenticator(), "POST", handler, audit, **options) == 503
     assert handler.called == is_search

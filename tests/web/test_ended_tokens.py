@@ -88,15 +88,16 @@ def test_revocation_withholds_a_read_but_not_the_outcome_of_a_write(authenticato
 
 
 def test_revocation_during_the_audit_write_withholds_a_read(authenticator, tmp_path, monkeypatch):
-    async def revoke_token():
+    def revoke_token(callback):
         authenticator.is_revoked = True
+        callback(None)
 
     async def handle_read(request):
         return web.Response()
 
     audit = open_log(tmp_path)
     with monkeypatch.context() as patch:
-        patch.setattr(audit, "flush", revoke_token)
+        patch.setattr(audit, "start_flush", revoke_token)
         assert fetch_status(authenticator, "GET", handle_read, audit) == 401
     asyncio.run(audit.flush())
     assert len(read_records(tmp_path, kind="response_withheld")) == 1

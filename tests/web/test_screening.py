@@ -31,14 +31,15 @@ BODY = b'{"query": "cash", "purpose": "case 7"}'
 class MemoryAudit(AuditRecorder):
     def __init__(self):
         super().__init__("gateway")
-        self.events, self.disk_available = [], asyncio.Event()
+        self.events, self.flush_tasks, self.disk_available = [], [], asyncio.Event()
         self.disk_available.set()
 
     def append_records(self, content):
         self.events.append(msgspec.msgpack.decode(content, type=Event))
 
-    async def flush(self):
-        await self.disk_available.wait()
+    def start_flush(self, callback):
+        self.flush_tasks.append(task := asyncio.create_task(self.disk_available.wait()))
+        task.add_done_callback(lambda task: task.cancelled() or callback(None))
 
 
 class FakeEngine:

@@ -53,6 +53,9 @@ LOCK_TIMEOUT_S = 15.0
 LOCK_RETRY_INTERVAL_S = 0.1
 _SMOOTHING = 0.05
 
+FlushError = OSError | UnavailableError | None
+FlushCallback = Callable[[FlushError], object]
+
 _encode_record = msgspec.msgpack.Encoder().encode
 
 
@@ -123,9 +126,19 @@ class AuditRecorder(ABC):
         if cause is not None and not is_deferrable:
             raise self.create_refusal(cause)
 
-    @abstractmethod
     async def flush(self) -> None:
-        """Return once every earlier record is durable, or raise OSError."""
+        """Return once every earlier record is durable, or raise OSError. A cancellation stops no write."""
+        future: asyncio.Future[FlushError] = asyncio.get_running_loop().create_future()
+        self.start_flush(lambda error: None if future.done() else future.set_result(error))
+        if (error := await future) is not None:
+            raise error
+
+    @abstractmethod
+    def start_flush(self, callback: FlushCallback) -> None:
+        """Call `callback` with None once every earlier record is durable, or with the cause of the failure.
+
+        The call may be synchronous, and must not raise.
+        """
 
     def create_refusal(self, cause: str) -> UnavailableError:
         return UnavailableError(f"{self.process_name} cannot write its audit log: {cause}")
@@ -153,7 +166,7 @@ class AuditLog(AuditRecorder):
         self._write_start_time = math.inf
         self._interval_end_time = self._typical_write_s = self._last_write_s = 0.0
         self._stall_end_time = -math.inf
-        self._flushes: list[tuple[int, asyncio.Future[None]]] = []
+        self._flushes: list[tuple[int, FlushCallback]] = []
         self._waiters = RecordWaiters()
         self._timer = SharedTimer(self._check_write_timeout)
         # Encloses the callbacks that one block releases, so that their messages can share writes.
@@ -173,12 +186,11 @@ class AuditLog(AuditRecorder):
         super().append_records(content, record_count, refused_count)
         self._last_mark += record_count
 
-    async def flush(self) -> None:
-        """A cancelled call still completes its write."""
+    def start_flush(self, callback: FlushCallback) -> None:
         if (mark := self.request_flush(is_urgent=True)) > self._durable_mark:
-            future = asyncio.get_running_loop().create_future()
-            self._flushes.append((mark, future))
-            await future
+            self._flushes.append((mark, callback))
+        else:
+            callback(None)
 
     def request_flush(self, is_urgent: bool = False) -> int:
         """Have all earlier records written, and return their mark.
@@ -325,8 +337,7 @@ class AuditLog(AuditRecorder):
             if isinstance(result, WrittenBlock):
                 self.on_block(result)
             while self._flushes and self._flushes[0][0] <= mark:
-                if not (future := self._flushes.pop(0)[1]).done():
-                    future.set_exception(result) if isinstance(result, OSError) else future.set_result(None)
+                self._flushes.pop(0)[1](result if isinstance(result, OSError) else None)
             self._waiters.release_waiters(mark)
 
     def _check_write_timeout(self, now: float) -> None:

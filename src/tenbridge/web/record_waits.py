@@ -5,11 +5,11 @@ The searches of a batch end together. If the first started a write, the others w
 
 import asyncio
 from collections.abc import Callable
+from functools import partial
 
-from tenbridge.audit.log import AuditRecorder
+from tenbridge.audit.log import AuditRecorder, FlushError
 from tenbridge.audit.waiters import RecordWaiters
 from tenbridge.clock import read_clock
-from tenbridge.errors import UnavailableError
 
 # How long a retryable refusal waits for its record. It is then sent regardless.
 REFUSAL_TIMEOUT_S = 0.1
@@ -25,7 +25,6 @@ class RecordWaits:
         self._waiters = RecordWaiters()
         self._started_mark = self._durable_mark = 0
         self._is_flush_scheduled = False
-        self._tasks: set[asyncio.Task[None]] = set()
 
     async def wait_for_records(self, deadline: float) -> bool:
         """Return whether all earlier records are durable, at `deadline` at the latest."""
@@ -56,18 +55,15 @@ class RecordWaits:
     def _schedule_flush(self) -> int:
         if not self._is_flush_scheduled:
             self._is_flush_scheduled = True
-            task = asyncio.create_task(self._flush_records(), name="wait for audit records")
-            self._tasks.add(task)
-            task.add_done_callback(self._tasks.discard)
+            asyncio.get_running_loop().call_soon(self._start_flush)
         return self._started_mark + 1
 
-    async def _flush_records(self) -> None:
-        mark = self._started_mark = self._started_mark + 1
+    def _start_flush(self) -> None:
+        self._started_mark += 1
         self._is_flush_scheduled = False
-        try:
-            await self.audit.flush()
+        self.audit.start_flush(partial(self._finish_flush, self._started_mark))
+
+    def _finish_flush(self, mark: int, error: FlushError) -> None:
+        if error is None:
             self._durable_mark = max(self._durable_mark, mark)
-        except (OSError, UnavailableError):
-            pass
-        finally:
-            self._waiters.release_waiters(mark)
+        self._waiters.release_waiters(mark)

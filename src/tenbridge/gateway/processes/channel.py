@@ -18,7 +18,7 @@ _CLOSED_DETAIL = "another process of this gateway has ended"
 
 
 class Channel(asyncio.Protocol):
-    """Handlers start in the order in which their requests were sent."""
+    """Handlers start in the order of their requests, except that callbacks overtake the other handlers."""
 
     def __init__(self, tasks: TaskSet) -> None:
         self.closed = asyncio.Event()
@@ -26,7 +26,8 @@ class Channel(asyncio.Protocol):
         self._attached = asyncio.Event()
         self._parser = frames.FrameParser(self._handle_frame)
         self._handlers: dict[int, Callable[[bytes], Any]] = {}
-        self._replies: dict[int, asyncio.Future[bytes]] = {}
+        self._callback_handlers: dict[int, Callable[[int, bytes], None]] = {}
+        self._reply_callbacks: dict[int, Callable[[bytes | TenbridgeError], None]] = {}
         self._call_ids = itertools.count()
 
     @property
@@ -44,21 +45,50 @@ class Channel(asyncio.Protocol):
         """`handler` returns None if the reply is `Empty`."""
         self._handlers[method.code] = lambda body: handler(method.decode_request(body))
 
+    def register_callback(
+        self,
+        method: Method[RequestT, ReplyT],
+        handler: Callable[[RequestT, Callable[[ReplyT], None]], None],
+    ) -> None:
+        """Serve `method` without a task. `handler` gets a function for the reply, and must not raise."""
+
+        def handle_request(call_id: int, body: bytes) -> None:
+            def send_reply(reply: ReplyT) -> None:
+                self._send_frame(frames.REPLY, method.code, call_id, msgspec.msgpack.encode(reply))
+
+            handler(method.decode_request(body), send_reply)
+
+        self._callback_handlers[method.code] = handle_request
+
+    def start_call(
+        self,
+        method: Method[RequestT, ReplyT],
+        request: RequestT,
+        callback: Callable[[ReplyT | TenbridgeError], object],
+    ) -> None:
+        """The socket must be attached. `callback` runs once, when the other process replies or has ended."""
+
+        def report_reply(reply: bytes | TenbridgeError) -> None:
+            callback(reply if isinstance(reply, TenbridgeError) else method.decode_reply(reply))
+
+        if self.closed.is_set():
+            report_reply(UnavailableError(_CLOSED_DETAIL))
+            return
+        call_id = next(self._call_ids) % 2**32
+        self._send_frame(frames.REQUEST, method.code, call_id, msgspec.msgpack.encode(request))
+        self._reply_callbacks[call_id] = report_reply
+
     def notify(self, method: Method[RequestT, Empty], request: RequestT) -> None:
         self._send_frame(frames.NOTIFICATION, method.code, 0, msgspec.msgpack.encode(request))
 
     async def call(self, method: Method[RequestT, ReplyT], request: RequestT) -> ReplyT:
         """Wait until the other process replies or ends."""
         await self._attached.wait()
-        if self.closed.is_set():
-            raise UnavailableError(_CLOSED_DETAIL)
-        call_id = next(self._call_ids) % 2**32
-        reply = self._replies[call_id] = asyncio.get_running_loop().create_future()
-        try:
-            self._send_frame(frames.REQUEST, method.code, call_id, msgspec.msgpack.encode(request))
-            return method.decode_reply(await reply)
-        finally:
-            del self._replies[call_id]
+        future: asyncio.Future[ReplyT | TenbridgeError] = asyncio.get_running_loop().create_future()
+        self.start_call(method, request, lambda reply: None if future.done() else future.set_result(reply))
+        if isinstance(reply := await future, TenbridgeError):
+            raise reply
+        return reply
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
@@ -66,9 +96,8 @@ class Channel(asyncio.Protocol):
 
     def connection_lost(self, exc: Exception | None) -> None:
         self.closed.set()
-        for reply in self._replies.values():
-            if not reply.done():
-                reply.set_exception(UnavailableError(_CLOSED_DETAIL))
+        while self._reply_callbacks:
+            self._reply_callbacks.popitem()[1](UnavailableError(_CLOSED_DETAIL))
 
     def data_received(self, data: bytes) -> None:
         self._parser.feed_bytes(data)
@@ -80,13 +109,12 @@ class Channel(asyncio.Protocol):
     def _handle_frame(
         self, kind: int, method_code: int, call_id: int, timeout_s: float, clock: float, body: bytes
     ) -> None:
-        if kind in (frames.REQUEST, frames.NOTIFICATION):
+        if kind not in (frames.REQUEST, frames.NOTIFICATION):
+            self._reply_callbacks.pop(call_id)(body if kind == frames.REPLY else frames.decode_error(body))
+        elif (handler := self._callback_handlers.get(method_code)) is not None:
+            handler(call_id, body)
+        else:
             self._tasks.spawn(self._serve_call(kind, method_code, call_id, body), "serve a gateway process")
-        elif (reply := self._replies.get(call_id)) is not None and not reply.done():
-            if kind == frames.REPLY:
-                reply.set_result(body)
-            else:
-                reply.set_exception(frames.decode_error(body))
 
     async def _serve_call(self, kind: int, method_code: int, call_id: int, body: bytes) -> None:
         def send_reply(reply_kind: int, reply_body: bytes) -> None:

@@ -10,10 +10,10 @@ from pathlib import Path
 
 import msgspec
 
-from tenbridge.audit.log import AuditRecorder
+from tenbridge.audit.log import AuditRecorder, FlushCallback
 from tenbridge.clock import read_clock
 from tenbridge.config import GatewayConfig
-from tenbridge.errors import UnavailableError
+from tenbridge.errors import TenbridgeError, UnavailableError
 from tenbridge.gateway.application import GatewayProcess
 from tenbridge.gateway.authentication import MAX_REVOCATION_DELAY_S
 from tenbridge.gateway.models import EncoderSlots
@@ -69,17 +69,24 @@ class AuditForwarder(AuditRecorder):
 
     def forward_records(self) -> None:
         if self._pending or self._refused_count:
-            records = messages.AuditRecords(bytes(self._pending), self._pending_count, self._refused_count)
-            self._channel.notify(messages.APPEND_AUDIT, records)
-            self._forwarded_bytes += len(self._pending)
-            self._pending.clear()
-            self._pending_count = self._refused_count = 0
+            self._channel.notify(messages.APPEND_AUDIT, self._take_records())
 
-    async def flush(self) -> None:
-        self.forward_records()
-        self.adopt_state(await self._channel.call(messages.FLUSH_AUDIT, Empty()))
-        if self.write_failure is not None:
-            raise OSError(self.write_failure)
+    def start_flush(self, callback: FlushCallback) -> None:
+        def report_result(reply: messages.AuditState | TenbridgeError) -> None:
+            if isinstance(reply, TenbridgeError):
+                callback(UnavailableError(reply.detail))
+            else:
+                self.adopt_state(reply)
+                callback(None if reply.write_failure is None else OSError(reply.write_failure))
+
+        self._channel.start_call(messages.FLUSH_AUDIT, self._take_records(), report_result)
+
+    def _take_records(self) -> messages.AuditRecords:
+        records = messages.AuditRecords(bytes(self._pending), self._pending_count, self._refused_count)
+        self._forwarded_bytes += len(self._pending)
+        self._pending.clear()
+        self._pending_count = self._refused_count = 0
+        return records
 
 
 class ParentBudget:

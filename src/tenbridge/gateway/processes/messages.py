@@ -61,7 +61,7 @@ _CALLER = Caller.OWN_GATEWAY
 # Served by the parent.
 GET_SETUP = Method("get_setup", Empty, ChildSetup, _CALLER)
 APPEND_AUDIT = Method("append_audit", AuditRecords, Empty, _CALLER)
-FLUSH_AUDIT = Method("flush_audit", Empty, AuditState, _CALLER)
+FLUSH_AUDIT = Method("flush_audit", AuditRecords, AuditState, _CALLER)
 QUERY_AUDIT = Method("query_audit", AuditQuery, AuditChunk, _CALLER)
 ACQUIRE_BYTES = Method("acquire_bytes", int, Empty, _CALLER)
 RELEASE_BYTES = Method("release_bytes", int, Empty, _CALLER)

@@ -12,7 +12,7 @@ import msgspec
 from prometheus_client import Gauge, generate_latest
 
 from tenbridge.audit.copying import AuditCopier
-from tenbridge.audit.log import AuditLog
+from tenbridge.audit.log import AuditLog, FlushError
 from tenbridge.config import Consortium, GatewayConfig, encode_config
 from tenbridge.errors import UnavailableError
 from tenbridge.gateway.application import GatewayProcess
@@ -145,11 +145,8 @@ class ParentGateway(GatewayProcess):
         channel.register(messages.ACQUIRE_BYTES, acquire_bytes)
         channel.register(messages.RELEASE_BYTES, release_bytes)
         channel.register(messages.GET_SETUP, lambda _: self._create_setup())
-        channel.register(
-            messages.APPEND_AUDIT,
-            lambda each: self.audit.append_records(each.content, each.record_count, each.refused_count),
-        )
-        channel.register(messages.FLUSH_AUDIT, lambda _: self._flush_audit())
+        channel.register_callback(messages.APPEND_AUDIT, lambda records, _: self._append_audit(records))
+        channel.register_callback(messages.FLUSH_AUDIT, self._flush_audit)
         channel.register(messages.QUERY_AUDIT, self.query_audit)
         channel.register(messages.FETCH_MODEL, self._slots.fetch_model)
         channel.register(messages.READ_FIGURES, lambda _: self.read_figures())
@@ -178,12 +175,18 @@ class ParentGateway(GatewayProcess):
             self.reloader.reload_count,
         )
 
-    async def _flush_audit(self) -> messages.AuditState:
-        try:
-            await self.audit.flush()
-        except OSError as error:
-            return messages.AuditState(error.strerror or type(error).__name__, self.audit.pending_bytes)
-        return messages.AuditState(None, self.audit.pending_bytes, self.audit.record_delay_s)
+    def _append_audit(self, records: messages.AuditRecords) -> None:
+        self.audit.append_records(records.content, records.record_count, records.refused_count)
+
+    def _flush_audit(
+        self, records: messages.AuditRecords, send_reply: Callable[[messages.AuditState], None]
+    ) -> None:
+        def report_result(error: FlushError) -> None:
+            failure = None if error is None else self.audit.write_failure or type(error).__name__
+            send_reply(messages.AuditState(failure, self.audit.pending_bytes, self.audit.record_delay_s))
+
+        self._append_audit(records)
+        self.audit.start_flush(report_result)
 
     async def _exchange_state(self, child: ChildProcess) -> None:
         versions = self.versions
