@@ -1,6 +1,7 @@
 """Sends searches to a site's gateways by the SDK's rules, without the CPU time of its HTTP library."""
 
 import asyncio
+import re
 import time
 from collections.abc import Callable, Sequence
 from functools import partial
@@ -8,6 +9,19 @@ from typing import NamedTuple
 
 from benchmarks.http_client import ConnectionPool, Request
 from tenbridge.client.hedging import SearchHedger, ServerOrder
+
+# The SDK of release 0.2.0 asks for a hedge once, and ignores `took_ms`.
+_IS_CURRENT_SDK = hasattr(SearchHedger, "finish_hedge")
+# The field follows the hits, which take much longer to decode.
+_TOOK_FIELD = b'"took_ms":'
+_NUMBER = re.compile(rb"[0-9.eE+-]+")
+
+
+def read_took_s(body: bytes) -> float | None:
+    """A trace, which follows the response's own field, has further fields of that name."""
+    offset = body.find(_TOOK_FIELD, max(body.rfind(b'"missing_sites":'), 0))
+    match = _NUMBER.match(body, offset + len(_TOOK_FIELD)) if offset >= 0 else None
+    return match and float(match[0]) / 1000
 
 
 class Attempt(NamedTuple):
@@ -37,7 +51,7 @@ class HedgedClient:
     ) -> None:
         """`format_message` gets the index of a pool. `callback` gets every attempt, when it ends."""
         indexes, start_time = self._order.list_indexes(), time.monotonic()
-        open_count, has_result, timer = 0, False, None
+        open_count, has_result, is_hedged, timer = 0, False, False, None
 
         def send_attempt(index: int) -> None:
             nonlocal open_count
@@ -47,8 +61,11 @@ class HedgedClient:
             self._pools[index].send_request(Request(format_message(index), deadline, on_reply))
 
         def send_hedge() -> None:
-            if self._hedger.request_hedge(indexes[0]):
+            nonlocal is_hedged, timer
+            if is_hedged := self._hedger.request_hedge(indexes[0]):
                 send_attempt(indexes[1])
+            elif _IS_CURRENT_SDK:
+                timer = asyncio.get_running_loop().call_later(delay_s, send_hedge)
 
         def finish_attempt(index: int, send_time: float, status: int, body: bytes) -> None:
             nonlocal open_count, has_result
@@ -58,9 +75,13 @@ class HedgedClient:
                 timer.cancel()
             if is_result := not has_result and (status == 200 or not open_count):
                 has_result = True
+                if is_hedged and _IS_CURRENT_SDK:
+                    self._hedger.finish_hedge()
                 if status == 200:
+                    self._hedger.record_search(latency_s := time.monotonic() - start_time)
+                    if _IS_CURRENT_SDK and index == indexes[0] and (took_s := read_took_s(body)) is not None:
+                        self._hedger.record_overhead(index, latency_s - took_s)
                     self._order.record_answer(index, indexes[0])
-                    self._hedger.record_search(time.monotonic() - start_time)
                 else:
                     # The SDK's failover would move its later searches.
                     self._order.record_late_search(indexes[0])
@@ -68,7 +89,8 @@ class HedgedClient:
 
         send_attempt(indexes[0])
         if indexes[1:]:
-            timer = asyncio.get_running_loop().call_later(self._hedger.compute_delay(), send_hedge)
+            delay_s = self._hedger.compute_delay()
+            timer = asyncio.get_running_loop().call_later(delay_s, send_hedge)
 
 
 def create_clients(pools: Sequence[ConnectionPool]) -> list[HedgedClient]:

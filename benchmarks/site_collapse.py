@@ -267,8 +267,9 @@ def measure_site(stack: ExitStack, arguments: argparse.Namespace, directory: Pat
         sites=arguments.sites, gateways_per_site=(GATEWAYS_PER_BANK,) * arguments.banks + (1,)
     )
     state, model_file = stub_sites.provision_processes(directory, topology, node_names + gateway_names)
+    module_paths = [Path(__file__).with_name("stalls"), Path(__file__).parents[1], os.getenv("PYTHONPATH")]
     os.environ.update(
-        PYTHONPATH=os.pathsep.join([str(Path(__file__).with_name("stalls")), str(Path(__file__).parents[1])]),
+        PYTHONPATH=os.pathsep.join(map(str, filter(None, module_paths))),
         TENBRIDGE_STALL_FRACTION=str(arguments.stall_fraction),
         TENBRIDGE_ROUND_TRIPS_MS="5 18 30",
         TENBRIDGE_DELAYED_SITE=real_site,

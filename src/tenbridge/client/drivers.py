@@ -124,8 +124,9 @@ class SyncDriver(BaseClient):
     def _run_hedge(self, step: Hedge) -> dict[int, AttemptResult]:
         """A blocking read cannot be cancelled, so the slower attempt runs until its response or timeout."""
         indexes = {self._start_attempt(step.attempts[0]): 0}
-        if futures.wait(indexes, step.delay_s).not_done and step.request_hedge():
-            indexes[self._start_attempt(step.attempts[1])] = 1
+        while len(indexes) == 1 and futures.wait(indexes, step.delay_s).not_done:
+            if step.request_hedge():
+                indexes[self._start_attempt(step.attempts[1])] = 1
         results = {}
         for future in futures.as_completed(indexes):
             results[indexes[future]] = future.result()
@@ -233,9 +234,9 @@ class AsyncDriver(BaseClient):
         indexes = {asyncio.create_task(self._run_operation(step.attempts[0])): 0}
         results: dict[int, AttemptResult] = {}
         try:
-            _, pending = await asyncio.wait(indexes, timeout=step.delay_s)
-            if pending and step.request_hedge():
-                indexes[asyncio.create_task(self._run_operation(step.attempts[1]))] = 1
+            while len(indexes) == 1 and (await asyncio.wait(indexes, timeout=step.delay_s))[1]:
+                if step.request_hedge():
+                    indexes[asyncio.create_task(self._run_operation(step.attempts[1]))] = 1
             while indexes and not any(step.is_decisive(*item) for item in results.items()):
                 done, _ = await asyncio.wait(indexes, return_when=asyncio.FIRST_COMPLETED)
                 results |= {indexes.pop(task): task.result() for task in done}

@@ -33,7 +33,12 @@ from tenbridge.errors import (
     UnreachableError,
 )
 from tenbridge.limits import MAX_BODY_BYTES
-from tenbridge.protocol.api import CancellationRequest, CancellationResponse, is_cancellable_path
+from tenbridge.protocol.api import (
+    CancellationRequest,
+    CancellationResponse,
+    SearchResponse,
+    is_cancellable_path,
+)
 from tenbridge.protocol.chunk_ids import UNMARKED_CHUNKS_HEADER
 
 logger = logging.getLogger(__name__)
@@ -78,7 +83,7 @@ class Sleep(NamedTuple):
 
 
 class Hedge(NamedTuple):
-    """Runs the first of `attempts` and, if it outlasts `delay_s` and `request_hedge()` is true, the second.
+    """Runs the first of `attempts`, and calls `request_hedge` every `delay_s` until that permits the second.
 
     The step ends when they have finished, or at the first decisive result. Its result maps the indexes of
     the finished attempts to their results.
@@ -289,10 +294,22 @@ class Session:
         self, attempts: list[Operation[AttemptResult]], first_index: int
     ) -> Operation[dict[int, AttemptResult]]:
         hedger, start_time = self._hedger.get_value(), time.monotonic()
-        request_hedge = partial(hedger.request_hedge, first_index)
-        results: dict[int, AttemptResult] = yield Hedge(attempts, hedger.compute_delay(), request_hedge)
+        is_hedged = False
+
+        def request_hedge() -> bool:
+            nonlocal is_hedged
+            return (is_hedged := hedger.request_hedge(first_index))
+
+        try:
+            results: dict[int, AttemptResult] = yield Hedge(attempts, hedger.compute_delay(), request_hedge)
+        finally:
+            if is_hedged:
+                hedger.finish_hedge()
+        latency_s = time.monotonic() - start_time
         if not all(isinstance(result, TenbridgeError) for result in results.values()):
-            hedger.record_search(time.monotonic() - start_time)
+            hedger.record_search(latency_s)
+        if isinstance(response := results.get(0), SearchResponse):
+            hedger.record_overhead(first_index, latency_s - response.took_ms / 1000)
         return results
 
     def _send_request(
