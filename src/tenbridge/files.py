@@ -7,9 +7,10 @@ import re
 import secrets
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
+from types import BuiltinFunctionType
 from typing import BinaryIO
 
 from tenbridge.errors import ConflictError
@@ -25,6 +26,11 @@ _write_start_times: dict[object, float] = {}
 _FALLOC_FL_KEEP_SIZE, _FALLOC_FL_PUNCH_HOLE = 1, 2
 _SYNC_FILE_RANGE_WRITE = 2
 _libc = ctypes.CDLL(None, use_errno=True)
+
+
+def select_sync_function() -> Callable[[int], object] | None:
+    """Return a replaced `os.fdatasync`, which injects disk faults, for native code to call."""
+    return None if isinstance(os.fdatasync, BuiltinFunctionType) else os.fdatasync
 
 
 def is_disk_stalled(start_time: float = 0.0) -> bool:

@@ -23,7 +23,8 @@ class AppendThread:
     ) -> None:
         """Write and sync `content`, if `path` still has `inode` and ends at `offset`. One runs at a time.
 
-        After the sync, `index_entry` is written unless `index_descriptor` is negative. Errors are ignored.
+        An empty `path` skips that check. After the sync, `index_entry` is written unless `index_descriptor`
+        is negative. Its failure does not change the status.
         `owner` is kept alive meanwhile. `sync_function` replaces fdatasync, and is called with the GIL.
         """
 
@@ -35,6 +36,9 @@ class AppendThread:
 
     def has_succeeded(self) -> bool:
         """Return whether `finish_append` would return the status 0."""
+
+    def get_index_error(self) -> int:
+        """After an append with the status 0, return the error number of its `index_entry`, or 0."""
 
     def fileno(self) -> int:
         """Return an eventfd that becomes readable when an append ends."""

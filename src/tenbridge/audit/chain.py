@@ -13,11 +13,10 @@ import weakref
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
-from types import BuiltinFunctionType
 
 from tenbridge._native import appending
 from tenbridge.errors import CorruptionError
-from tenbridge.files import sync_path, write_atomically
+from tenbridge.files import select_sync_function, sync_path, write_atomically
 
 logger = logging.getLogger(__name__)
 
@@ -312,7 +311,7 @@ class _OpenFile:
             -1 if self._digests_descriptor is None else self._digests_descriptor,
             self._locate_digest(sequence),
             content[-_DIGEST_BYTES:],
-            None if isinstance(os.fdatasync, BuiltinFunctionType) else os.fdatasync,
+            select_sync_function(),
         )
 
     def _locate_digest(self, sequence: int) -> int:

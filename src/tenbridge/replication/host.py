@@ -15,6 +15,7 @@ import msgspec
 from tenbridge.clock import read_clock
 from tenbridge.errors import ConfigurationError
 from tenbridge.limits import MAX_FRAME_BYTES
+from tenbridge.replication.appender import LogAppend, LogAppender
 from tenbridge.replication.leases import ClockMonitor
 from tenbridge.replication.messages import (
     Chunk,
@@ -90,6 +91,7 @@ class ReplicationHost:
         self.send_context: contextlib.AbstractContextManager[None] = contextlib.nullcontext()
         self._clock_monitor = ClockMonitor(lease_duration_s)
         self._threads = ThreadPool(_THREADS_PER_GROUP * max(len(groups), 1), "replication")
+        self._appenders: dict[int, LogAppender] = {}
         self._loop: asyncio.AbstractEventLoop | None = None
         self._failure: BaseException | None = None
         self._failed = asyncio.Event()
@@ -125,6 +127,8 @@ class ReplicationHost:
         """Replicate until cancelled. Raises the first local failure, after which nothing is acknowledged."""
         self._loop = asyncio.get_running_loop()
         try:
+            for group in self.replicas:
+                self._appenders[group] = LogAppender(self._loop)
             self._handle_timer()
             await self._failed.wait()
         finally:
@@ -132,6 +136,8 @@ class ReplicationHost:
             await asyncio.gather(*self._tasks, return_exceptions=True)
             # The state machines must outlive the threads that use them.
             await asyncio.to_thread(self._threads.join_threads)
+            for appender in self._appenders.values():
+                await appender.close()
             for replica in self.replicas.values():
                 with contextlib.suppress(OSError):  # Closing retries a write that has already failed.
                     replica.storage.close()
@@ -215,6 +221,10 @@ class ReplicationHost:
         if self._loop is not None:
             on_completion = partial(self._finish_blocking, group, on_success)
             self._threads.start_call(self._loop, on_completion, function, *arguments)
+
+    def start_append(self, group: int, on_success: Callable[[], None], append: LogAppend) -> None:
+        if self._loop is not None:
+            self._appenders[group].start_append(append, partial(self._finish_blocking, group, on_success))
 
     # Event-loop callbacks
 

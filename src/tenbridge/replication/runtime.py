@@ -3,6 +3,7 @@
 from collections.abc import Callable, Coroutine
 from typing import Any, Protocol, TypeVar
 
+from tenbridge.replication.appender import LogAppend
 from tenbridge.replication.messages import Message
 
 Result = TypeVar("Result")
@@ -28,3 +29,6 @@ class Runtime(Protocol):
 
         An exception of either function stops the host.
         """
+
+    def start_append(self, group: int, on_success: Callable[[], None], append: LogAppend) -> None:
+        """Like `start_blocking`, in a thread that never takes the GIL."""

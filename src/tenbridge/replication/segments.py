@@ -1,4 +1,4 @@
-"""The log on disk: append-only segment files of checksummed records. All methods block.
+"""The log on disk: append-only segment files of checksummed records. Its methods block, with one exception.
 
 Every entry record names its predecessor's term. On replay a record replaces everything after its
 predecessor, or the whole log if that is absent. So conflicts, snapshots and damaged regions need no
@@ -23,6 +23,7 @@ from typing import BinaryIO, NamedTuple
 
 from tenbridge.errors import CorruptionError
 from tenbridge.files import list_matching_paths, remove_temporary_files, sync_path
+from tenbridge.replication.appender import LogAppend
 from tenbridge.replication.log import LOST_POSITION, LogWrite, StoredLog
 from tenbridge.replication.messages import Entry, Position
 from tenbridge.replication.settings import ENTRY_OVERHEAD_BYTES
@@ -36,6 +37,8 @@ _HEADER = struct.Struct("<IQQQ")  # payload size, index, term, previous term
 _TERM_RECORD_INDEX = 0
 # A location is the segment number, shifted by this, plus the record's offset.
 _OFFSET_BITS = 36
+# Checksums and copies of this size take the event loop less time than a hand-off to a Python thread.
+MAX_APPEND_BYTES = 64 * 1024
 
 
 class _Record(NamedTuple):
@@ -62,6 +65,18 @@ def _read_record(file: BinaryIO, file_size: int) -> _Record | None:
     if zlib.crc32(payload, zlib.crc32(header)) != _CHECKSUM.unpack_from(prefix)[0]:
         return None
     return _Record(index, term, previous_term, payload)
+
+
+def _create_records(write: LogWrite) -> Iterator[_Record]:
+    previous_term, previous_index = write.previous
+    for index, entry in enumerate(write.entries, previous_index + 1):
+        yield _Record(index, entry.term, previous_term, entry.payload)
+        previous_term = entry.term
+
+
+def _get_last_position(write: LogWrite) -> Position:
+    term = write.entries[-1].term if write.entries else write.previous.term
+    return Position(term, write.previous.log_index + len(write.entries))
 
 
 class SegmentedLog:
@@ -174,19 +189,44 @@ class SegmentedLog:
         if write.term != self._term:
             self._term = write.term
             records.append(_Record(_TERM_RECORD_INDEX, write.term))
-        previous_term, previous_index = write.previous
+        previous_index = write.previous.log_index
         if not self._base_index <= previous_index <= self._base_index + len(self._locations):
             self._base_index = previous_index
         del self._locations[previous_index - self._base_index :]
-        for index, entry in enumerate(write.entries, previous_index + 1):
-            records.append(_Record(index, entry.term, previous_term, entry.payload))
-            previous_term = entry.term
+        records += _create_records(write)
         if self._file is None or self._file_size >= self._segment_bytes:
             self._locations.extend(self._start_segment(records))
         else:
             self._locations.extend(self._write_records(self._file, self._segment_numbers[-1], records))
         if not write.has_lost_entries:
-            self._write_synced_position(Position(previous_term, previous_index + len(write.entries)))
+            self._write_synced_position(_get_last_position(write))
+
+    def prepare_append(self, write: LogWrite) -> LogAppend | None:
+        """Return the I/O that equals `write(write)`, without blocking, or None if that needs more steps.
+
+        The caller must complete the I/O before any other call.
+        """
+        if (
+            self._file is None
+            or self._synced_position_file is None
+            or self._is_only_copy
+            or write.has_lost_entries
+            or self._synced_position in (LOST_POSITION, (0, 0))
+            or write.term != self._term
+            or write.previous.log_index != self._base_index + len(self._locations)
+            or self._file_size >= self._segment_bytes
+            or sum([len(entry.payload) + ENTRY_OVERHEAD_BYTES for entry in write.entries]) > MAX_APPEND_BYTES
+        ):
+            return None
+        offset, contents = self._file_size, [record.encode() for record in _create_records(write)]
+        for content in contents:
+            self._locations.append(self._segment_numbers[-1] << _OFFSET_BITS | self._file_size)
+            self._file_size += len(content)
+        self._synced_position = position = _get_last_position(write)
+        position_record = _Record(position.log_index, position.term).encode()
+        return LogAppend(
+            self._file.fileno(), offset, b"".join(contents), self._synced_position_file, position_record
+        )
 
     def _start_segment(self, records: Iterable[_Record]) -> list[int]:
         """Atomically add a segment with the current term and `records`; return the entries' locations."""
@@ -206,6 +246,8 @@ class SegmentedLog:
 
     def _write_records(self, file: BinaryIO, segment_number: int, records: Iterable[_Record]) -> list[int]:
         locations = []
+        # A `LogAppend` does not move the file's position.
+        file.seek(self._file_size)
         for record in records:
             if record.log_index != _TERM_RECORD_INDEX:
                 locations.append(segment_number << _OFFSET_BITS | self._file_size)

@@ -76,9 +76,11 @@ class ReplicaStorage:
         core = self._core
         if not self._is_writing and core.has_pending_write and not self._segments_lock.locked():
             self._is_writing, self._written_generation = True, core.generation
-            self._runtime.start_blocking(
-                core.group, self._finish_write, self._segments.write, core.take_write(now)
-            )
+            write = core.take_write(now)
+            if (append := self._segments.prepare_append(write)) is not None:
+                self._runtime.start_append(core.group, self._finish_write, append)
+            else:
+                self._runtime.start_blocking(core.group, self._finish_write, self._segments.write, write)
 
     def _finish_write(self) -> None:
         if self._written_generation != self._durable_generation:

@@ -33,6 +33,7 @@ typedef struct {
     unsigned long long inode;
     Write append, index_entry;
     double start_time, duration_s;
+    int index_error;
     atomic_int status;
 } AppendThread;
 
@@ -80,12 +81,13 @@ static int sync_file(int descriptor) {
 
 static int append_content(AppendThread *self) {
     struct stat status;
-    if (stat(self->path, &status) || status.st_ino != self->inode || status.st_size != self->append.offset)
+    if (*self->path &&
+        (stat(self->path, &status) || status.st_ino != self->inode || status.st_size != self->append.offset))
         return STATUS_FILE_CHANGED;
     int error = write_content(&self->append), descriptor = self->append.descriptor;
     if (error) return error;
     error = self->sync_function == Py_None ? sync_file(descriptor) : call_sync_function(self->sync_function, descriptor);
-    if (!error && self->index_entry.descriptor >= 0) write_content(&self->index_entry);
+    self->index_error = !error && self->index_entry.descriptor >= 0 ? write_content(&self->index_entry) : 0;
     return error;
 }
 
@@ -155,6 +157,10 @@ static PyObject *has_succeeded(AppendThread *self, PyObject *Py_UNUSED(arguments
     return PyBool_FromLong(self->arguments && atomic_load(&self->status) == 0);
 }
 
+static PyObject *get_index_error(AppendThread *self, PyObject *Py_UNUSED(arguments)) {
+    return PyLong_FromLong(self->index_error);
+}
+
 static PyObject *get_event_file(AppendThread *self, PyObject *Py_UNUSED(arguments)) {
     return PyLong_FromLong(self->event_file);
 }
@@ -170,6 +176,7 @@ static PyTypeObject append_thread_type = {
             {"start_append", (PyCFunction)start_append, METH_VARARGS, NULL},
             {"finish_append", (PyCFunction)finish_append, METH_NOARGS, NULL},
             {"has_succeeded", (PyCFunction)has_succeeded, METH_NOARGS, NULL},
+            {"get_index_error", (PyCFunction)get_index_error, METH_NOARGS, NULL},
             {"fileno", (PyCFunction)get_event_file, METH_NOARGS, NULL},
             {0},
         },
