@@ -64,6 +64,16 @@ def set_batch_interval(interval_s: float, queue_delay_factor: float = batching.Q
     batching.QUEUE_DELAY_FACTOR = queue_delay_factor
 
 
+def ignore_lag_of_slowest_sites() -> None:
+    """As in release 0.2.0, the sites beyond the minimum coverage do not count (journal/batch-interval.md)."""
+
+    def measure_loop_lag(outcome) -> float:
+        lags_s = sorted(reply.loop_lag_s for reply in outcome.replies.values())
+        return max(lags_s[: outcome.record.required], default=0.0)
+
+    engine.Outcome.measure_loop_lag = measure_loop_lag
+
+
 def set_searches_per_turn(count: float) -> None:
     turns.SEARCHES_PER_TURN = engine.SEARCHES_PER_TURN = int(count)
 
