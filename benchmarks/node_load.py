@@ -97,8 +97,8 @@ class Case(NamedTuple):
 class Window(NamedTuple):
     """One load process's part of a measurement. Times are those of `time.monotonic`.
 
-    `own_share` of the requests come from the site's own gateway. With `is_focused`, the first node gets all
-    but the backups.
+    `own_share` of the requests come from the site's own gateway. With a `focused_count`, that many nodes
+    get all but the backups.
     """
 
     rate: float
@@ -106,7 +106,7 @@ class Window(NamedTuple):
     end_time: float
     seed: int
     own_share: float = 0.0
-    is_focused: bool = False
+    focused_count: int = 0
 
 
 def create_requests(directory: Path, dataset: Dataset, is_long: bool) -> list[SiteRequest]:
@@ -218,9 +218,11 @@ async def send_requests(networks: list[Network], cases: list[Case], window: Wind
                 network, round_trip_s = networks[-1], 0.0
             copy_count = 1 + (round_trip_s > MIN_BACKUP_ROUND_TRIP_S)
             peers = generator.sample(network.get_site(SITE).peers, copy_count)
-            if window.is_focused:
-                first_peer = network.get_site(SITE).peers[0]
-                peers = [first_peer, *[each for each in peers if each is not first_peer]][:copy_count]
+            if count := window.focused_count:
+                site_peers = network.get_site(SITE).peers
+                peers = [generator.choice(site_peers[:count]), generator.choice(site_peers[count:])][
+                    :copy_count
+                ]
             exchanges.append(Exchange(network, peers, generator.choice(cases), round_trip_s, due_time))
             due_time += generator.expovariate(window.rate)
     await asyncio.sleep(TIMEOUT_S)
@@ -259,6 +261,18 @@ def send_puts(api: ClusterApi, texts: list[str], rate: float, end_time: float) -
             document_id = f"hot-{generator.randrange(HOT_ID_COUNT)}" if is_hot else os.urandom(8).hex()
             line = {"id": document_id, "text": generator.choice(texts)}
             executor.submit(api.post_lines, api.cluster.sites[0], "/v1/documents", [line])
+
+
+def reserve_cores(pids: list[int], measured_pids: list[int], core_count: int) -> None:
+    """Give the measured nodes the first cores. The other servers avoid the load process's, if they can."""
+    cores = sorted(os.sched_getaffinity(0))
+    other_cores = cores[core_count:-1] or cores[-1:]
+    for pid in pids:
+        for thread_id in os.listdir(f"/proc/{pid}/task"):
+            with suppress(ProcessLookupError):
+                os.sched_setaffinity(
+                    int(thread_id), cores[:core_count] if pid in measured_pids else other_cores
+                )
 
 
 def read_usage(pids: list[int], meter_directory: Path) -> Counter[str]:
@@ -321,7 +335,11 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--puts", type=float, nargs="+", default=[0], help="single puts/s of the site")
     parser.add_argument("--own-share", type=float, default=0, help="of the searches, from the own gateway")
     parser.add_argument(
-        "--focused", action="store_true", help="send all first requests to one node, and measure only it"
+        "--focused",
+        type=int,
+        default=0,
+        metavar="COUNT",
+        help="send all first requests to this many nodes on one node's cores, and measure only them",
     )
     parser.add_argument("--uneven", action="store_true", help="let the stub checksum a varying size")
     parser.add_argument("--long", action="store_true", help="send searches of the long cost class")
@@ -356,7 +374,9 @@ def main() -> None:
         wait_until_settled(api)
         texts = dataset.get_corpus().generate_texts(0, range(1 << 40, (1 << 40) + BATCH_COUNT))
         pids = [each.pid for each in cluster.processes if (each.role, each.site) == ("node", SITE)]
-        pids = pids[:1] if arguments.focused else pids
+        if arguments.focused:
+            pids = pids[: arguments.focused]
+            reserve_cores([each.pid for each in cluster.processes], pids, arguments.cores_per_node)
         process_count, requests = (
             arguments.load_processes,
             create_requests(directory, dataset, arguments.long),
