@@ -127,7 +127,7 @@ def test_scans_take_a_bounded_share_of_the_event_loop(scan_s, query_count, expec
     assert used_s == pytest.approx(expected_share, abs=0.01)
 
 
-@pytest.mark.parametrize(("message_share", "expected_share"), [(0.1, 0.2), (0.4, 0.1), (0.6, 0), (1, 0)])
+@pytest.mark.parametrize(("message_share", "expected_share"), [(0.02, 0.2), (0.15, 0.1), (0.3, 0), (1, 0)])
 def test_scans_leave_an_event_loop_that_is_busy_with_messages(monkeypatch, message_share, expected_share):
     cpu_s = used_s = 0.0
     monkeypatch.setattr(costs, "thread_time", lambda: cpu_s)
@@ -138,4 +138,4 @@ def test_scans_leave_an_event_loop_that_is_busy_with_messages(monkeypatch, messa
             cpu_s, used_s = cpu_s + 2e-4, used_s + 2e-4
             budget.charge_scan(2e-4)
     assert used_s == pytest.approx(expected_share, abs=0.01)
-    assert budget.admit_scan(2e-4, 1, 2.02)
+    assert budget.admit_scan(2e-4, 1, 2.04)

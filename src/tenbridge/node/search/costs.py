@@ -9,8 +9,9 @@ MAX_LOOP_SCAN_S = 0.001
 # Some queries take ten times their estimate, and one that is then abandoned wastes more than many hand-offs.
 MAX_LOOP_QUERY_S = 0.0002
 # While the event loop is busy for more than this share of the time, with scans or with anything else, scans
-# run in threads. So they never take the time that a burst of messages needs.
-LOOP_SCAN_SHARE = 0.5
+# run in threads. So they never take the time that a burst of messages needs, nor make an idle loop report a
+# backlog (`loop_lag.FULL_BACKLOG_BUSY_SHARE`).
+LOOP_SCAN_SHARE = 0.25
 MAX_SAVED_LOOP_TIME_S = 0.004
 _SMOOTHING = 0.1
 # Clipping keeps one pause of the process from raising the estimates for long.
