@@ -6,11 +6,11 @@ import threading
 import numpy as np
 import pytest
 
-from tenbridge.index import assignment
+from tenbridge.index import assignment, jobs
 from tenbridge.index.assignment import ShardRows, assign_rows, run_assignment_task
 from tenbridge.index.codebook import Codebook
 from tenbridge.index.column import VectorColumn, VectorReader, get_vector_path
-from tests.index.support import create_vectors
+from tests.index.support import IndexedShards, create_vectors
 
 DIMENSION, LIST_COUNT, ROW_COUNT = 48, 32, 1_000
 CODEBOOK = Codebook(0.3 * create_vectors(1, DIMENSION, 1)[0], create_vectors(LIST_COUNT, DIMENSION, 2))
@@ -96,3 +96,16 @@ def test_helper_with_a_damaged_vector_contributes_nothing(directory, tmp_path):
         return result
 
     assert count_own_rows(directory, run_task, gate) == len(EXPECTED.lists)
+
+
+def test_segment_does_not_depend_on_the_thread_count(tmp_path, monkeypatch):
+    contents = []
+    for thread_count in (1, 3):
+        monkeypatch.setattr(jobs, "count_build_threads", lambda _, count=thread_count: count)
+        shards = IndexedShards(tmp_path / str(thread_count), DIMENSION)
+        shards.add_vectors(create_vectors(3_000, DIMENSION, 1))
+        shards.delete_share(0.1)
+        shards.run_jobs()
+        (path,) = (tmp_path / str(thread_count)).rglob("*.segment")
+        contents.append(path.read_bytes())
+    assert contents[0] == contents[1]

@@ -1,6 +1,7 @@
 """Segment builds, which run in the node's worker process."""
 
 from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
@@ -18,6 +19,7 @@ from tenbridge.index.codebook import (
     TRAINING_ROWS_PER_LIST,
     Codebook,
     choose_list_count,
+    count_build_threads,
     pad_dimension,
     train_codebook,
 )
@@ -154,7 +156,7 @@ def _build_segment(
     all_lists = assign(codebook, _LISTS_PER_VECTOR, shards).lists
     assignments = np.split(all_lists, np.cumsum([len(shard.rows) for shard in shards[:-1]], dtype=np.intp))
     stops = {item.shard: item.stop for item in job.ranges}
-    sketches, sketch_counts = build_sketches(shards, stops, job.dimension)
+    sketches, sketch_counts = build_sketches(shards, stops, job.dimension, count_build_threads(list_count))
     arrays = _build_lists(shards, assignments, codebook)._replace(sketches=sketches)
 
     def create_header(calibration: Calibration) -> SegmentHeader:
@@ -202,8 +204,10 @@ def _build_lists(
     block_size = (pad_dimension(codebook.dimension) // 8 + _FACTOR_BYTES) * LANE_COUNT
     blocks = np.zeros(-(-posting_count // LANE_COUNT) * block_size, np.uint8)
     posting_rows = np.zeros(posting_count, np.uint32)
-    cursors = offsets[: -1 : len(shards)].copy()
-    for shard, lists in zip(shards, assignments, strict=True):
+
+    def write_shard(index: int) -> None:
+        """Shards share blocks, but no byte of them."""
+        shard, lists, cursors = shards[index], assignments[index], offsets[index : -1 : len(shards)].copy()
         for start in range(0, len(lists), _CHUNK_ROWS):
             rows = shard.rows[start : start + _CHUNK_ROWS]
             scan.write_postings(
@@ -217,4 +221,7 @@ def _build_lists(
                 blocks,
                 posting_rows,
             )
+
+    with ThreadPoolExecutor(count_build_threads(codebook.list_count)) as pool:
+        list(pool.map(write_shard, range(len(shards))))
     return SegmentArrays(codebook.mean, codebook.groups, offsets, blocks, posting_rows)

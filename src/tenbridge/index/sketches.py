@@ -1,6 +1,8 @@
 """A segment's sketches, which bound inner products by row (`_native/scan_source/sketches.h`)."""
 
 from collections.abc import Collection, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from itertools import accumulate
 
 import numpy as np
 from numpy.typing import NDArray
@@ -14,19 +16,22 @@ _MIN_LIVE_SHARE = 0.5
 
 
 def build_sketches(
-    shards: Sequence[ShardRows], stops: Mapping[int, int], dimension: int
+    shards: Sequence[ShardRows], stops: Mapping[int, int], dimension: int, thread_count: int = 1
 ) -> tuple[NDArray[np.uint8], dict[int, int]]:
     """Return the sketches of each shard's last rows before `stops`, and their counts. Dead rows get zeros."""
     counts = {each.shard: _count_covered_rows(each.rows, stops[each.shard]) for each in shards}
     sketch_size = len(scan.encode_sketches(dimension, np.zeros(dimension, np.float16)))
-    sketches, offset = np.zeros((sum(counts.values()), sketch_size), np.uint8), 0
-    for each in shards:
+    sketches = np.zeros((sum(counts.values()), sketch_size), np.uint8)
+
+    def encode_shard(each: ShardRows, offset: int) -> None:
         first_row = stops[each.shard] - counts[each.shard]
         for index in range(each.rows.searchsorted(first_row), len(each.rows), _CHUNK_ROWS):
             rows = each.rows[index : index + _CHUNK_ROWS]
             content = scan.encode_sketches(dimension, each.reader.read_vectors(rows))
             sketches[offset + rows - first_row] = np.frombuffer(content, np.uint8).reshape(-1, sketch_size)
-        offset += counts[each.shard]
+
+    with ThreadPoolExecutor(thread_count) as pool:
+        list(pool.map(encode_shard, shards, accumulate(counts.values(), initial=0)))
     return sketches.reshape(-1), counts
 
 
