@@ -77,6 +77,17 @@ def test_malformed_task_is_refused(shard_scan):
         native.ScanPool(1).submit_search((*arguments[:2], b"", *arguments[3:]), print, 0, 1, 1)
 
 
+def test_parsed_postings_are_refused_for_other_shards(shard_scan):
+    shards, *arguments = list_arguments(shard_scan, create_batch(2))
+    for other_shards in (shards[::-1], shards[:1]):
+        with pytest.raises(ValueError, match="other shards"):
+            native.search(other_shards, *arguments)
+    with pytest.raises(ValueError, match="end before"):
+        native.PostingsView(shards, ((),) * len(shards))
+    with pytest.raises(ValueError, match="not a ShardView"):
+        native.PostingsView((None,), ((),))
+
+
 def test_backlog_of_one_caller_neither_delays_nor_refuses_another(shard_scan):
     pool, finished, heavy_tasks = native.ScanPool(1), [], []
     arguments, tag = list_arguments(shard_scan, create_batch(60)), 0

@@ -40,6 +40,12 @@ class SegmentView:
         In that order, `sketches` has those of each shard's last `sketch_counts[shard]` rows.
         """
 
+class PostingsView:
+    def __init__(
+        self, shards: tuple[ShardView, ...], postings: tuple[tuple[memoryview, ...], ...], /
+    ) -> None:
+        """The parsed `postings` of a `LexicalSearch`, which it replaces in searches of these `shards`."""
+
 def search(
     shards: tuple[ShardView, ...],
     segments: tuple[SegmentView, ...],

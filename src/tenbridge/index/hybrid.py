@@ -2,6 +2,13 @@
 
 from typing import NamedTuple
 
+from tenbridge._native import scan
+
+# Plain tuples are cheaper to create than a `LexicalSearch`, and a view is parsed only once.
+LexicalArguments = tuple[
+    scan.PostingsView | tuple[tuple[memoryview, ...], ...], tuple[bytes, ...], tuple[int, ...]
+]
+
 
 class LexicalSearch(NamedTuple):
     """`postings` has the scored postings of each shard's term segments (`_native/scored_terms.h`).

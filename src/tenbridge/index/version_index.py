@@ -18,7 +18,7 @@ from tenbridge.files import list_matching_paths, remove_temporary_files
 from tenbridge.index.bitmaps import count_set_bits
 from tenbridge.index.calibration import CALIBRATED_RANK, SECONDS_PER_EXACT_COMPONENT
 from tenbridge.index.column import VectorColumn
-from tenbridge.index.hybrid import LexicalSearch
+from tenbridge.index.hybrid import LexicalArguments
 from tenbridge.index.jobs import IndexJob, ShardRange
 from tenbridge.index.planning import SegmentUsage, choose_rebuild, choose_rebuild_level, compute_tail_limit
 from tenbridge.index.segment import Segment, SegmentHeader, get_segment_path, open_segment
@@ -81,7 +81,7 @@ class PreparedScan(NamedTuple):
         self,
         queries: bytes | memoryview,
         limits: tuple[int, ...],
-        lexical: LexicalSearch | None = None,
+        lexical: LexicalArguments | None = None,
         time_limit_s: float = math.inf,
     ) -> bytes:
         """Like `VersionIndex.search`, for the bytes of float32 `queries`.
@@ -101,7 +101,7 @@ class PreparedScan(NamedTuple):
         self,
         queries: bytes | memoryview,
         limits: tuple[int, ...],
-        lexical: LexicalSearch | None,
+        lexical: LexicalArguments | None,
         time_limit_s: float,
     ) -> tuple[Any, ...]:
         """Return the arguments of the native search. Raises TimeoutError, as `search` describes."""

@@ -42,26 +42,86 @@ static bool parse_parts(PyObject *contents, const Shard *shard, LexicalBatch *ba
                    shard->row_count);
 }
 
-bool parse_lexical_batch(PyObject *arguments, const Shard *const *shards, size_t shard_count, size_t query_count,
-                         LexicalBatch *batch) {
-    PyObject *postings, *queries, *dense_limits;
-    if (!REQUIRE(PyTuple_Check(arguments), "lexical is not a tuple") ||
-        !PyArg_ParseTuple(arguments, "O!O!O!", &PyTuple_Type, &postings, &PyTuple_Type, &queries, &PyTuple_Type,
-                          &dense_limits) ||
-        !REQUIRE((size_t)PyTuple_GET_SIZE(postings) == shard_count && (size_t)PyTuple_GET_SIZE(queries) == query_count &&
-                     (size_t)PyTuple_GET_SIZE(dense_limits) == query_count,
-                 "lexical does not fit shard_count=%zu and query_count=%zu", shard_count, query_count))
+static bool parse_postings(PyObject *postings, const Shard *const *shards, size_t shard_count, LexicalBatch *batch) {
+    if (!REQUIRE(PyTuple_Check(postings) && (size_t)PyTuple_GET_SIZE(postings) == shard_count,
+                 "postings does not fit shard_count=%zu", shard_count))
         return false;
     size_t part_count = 0;
     for (size_t i = 0; i < shard_count; i++) {
         if (!REQUIRE(PyTuple_Check(PyTuple_GET_ITEM(postings, i)), "postings[%zu] is not a tuple", i)) return false;
         part_count += PyTuple_GET_SIZE(PyTuple_GET_ITEM(postings, i));
     }
-    batch->parts = PyMem_New(TermPart, part_count);
-    batch->queries = PyMem_New(LexicalQuery, query_count);
-    if (!batch->parts || !batch->queries) return PyErr_NoMemory();
+    if (!(batch->parts = PyMem_New(TermPart, part_count))) return PyErr_NoMemory();
     for (size_t i = 0; i < shard_count; i++)
         if (!parse_parts(PyTuple_GET_ITEM(postings, i), shards[i], batch)) return false;
+    return true;
+}
+
+/* `batch` points into `arguments`, and has no queries. */
+typedef struct {
+    PyObject_HEAD
+    PyObject *arguments;
+    const Shard *shards[MAX_SHARD_COUNT];
+    size_t shard_count;
+    LexicalBatch batch;
+} PostingsView;
+
+static bool initialize_postings_view(PostingsView *view, PyObject *arguments) {
+    PyObject *shards, *postings;
+    view->arguments = Py_NewRef(arguments);
+    if (!PyArg_ParseTuple(arguments, "O!O", &PyTuple_Type, &shards, &postings)) return false;
+    view->shard_count = PyTuple_GET_SIZE(shards);
+    if (!REQUIRE(view->shard_count <= MAX_SHARD_COUNT, "shard_count=%zu exceeds %d", view->shard_count, MAX_SHARD_COUNT))
+        return false;
+    for (size_t i = 0; i < view->shard_count; i++) {
+        PyObject *shard = PyTuple_GET_ITEM(shards, i);
+        if (!REQUIRE(Py_IS_TYPE(shard, &shard_view_type), "shards[%zu] is not a ShardView", i)) return false;
+        view->shards[i] = &((ShardView *)shard)->shard;
+    }
+    return parse_postings(postings, view->shards, view->shard_count, &view->batch);
+}
+
+static PyObject *create_postings_view(PyTypeObject *type, PyObject *arguments, PyObject *Py_UNUSED(keywords)) {
+    PyObject *view = type->tp_alloc(type, 0);
+    if (view && !initialize_postings_view((PostingsView *)view, arguments)) Py_CLEAR(view);
+    return view;
+}
+
+static void destroy_postings_view(PostingsView *view) {
+    PyMem_Free(view->batch.parts);
+    Py_XDECREF(view->arguments);
+    Py_TYPE(view)->tp_free(view);
+}
+
+PyTypeObject postings_view_type = {
+    PyVarObject_HEAD_INIT(NULL, 0).tp_name = "tenbridge._native.scan.PostingsView",
+    .tp_basicsize = sizeof(PostingsView),
+    .tp_new = create_postings_view,
+    .tp_dealloc = (destructor)destroy_postings_view,
+};
+
+/* A search marks damage in its parts, so it gets a copy. */
+static bool copy_postings(const PostingsView *view, const Shard *const *shards, size_t shard_count, LexicalBatch *batch) {
+    if (!REQUIRE(view->shard_count == shard_count && !memcmp(view->shards, shards, shard_count * sizeof *shards),
+                 "postings is a view of other shards"))
+        return false;
+    if (!(batch->parts = PyMem_New(TermPart, view->batch.part_count))) return PyErr_NoMemory();
+    batch->part_count = view->batch.part_count;
+    memcpy(batch->parts, view->batch.parts, batch->part_count * sizeof(TermPart));
+    return true;
+}
+
+bool parse_lexical_batch(PyObject *arguments, const Shard *const *shards, size_t shard_count, size_t query_count,
+                         LexicalBatch *batch) {
+    PyObject *postings, *queries, *dense_limits;
+    if (!REQUIRE(PyTuple_Check(arguments), "lexical is not a tuple") ||
+        !PyArg_ParseTuple(arguments, "OO!O!", &postings, &PyTuple_Type, &queries, &PyTuple_Type, &dense_limits) ||
+        !REQUIRE((size_t)PyTuple_GET_SIZE(queries) == query_count && (size_t)PyTuple_GET_SIZE(dense_limits) == query_count,
+                 "lexical does not fit query_count=%zu", query_count) ||
+        !(Py_IS_TYPE(postings, &postings_view_type) ? copy_postings((PostingsView *)postings, shards, shard_count, batch)
+                                                    : parse_postings(postings, shards, shard_count, batch)))
+        return false;
+    if (!(batch->queries = PyMem_New(LexicalQuery, query_count))) return PyErr_NoMemory();
     for (size_t i = 0; i < query_count; i++)
         if (!parse_query(PyTuple_GET_ITEM(queries, i), &batch->queries[i]) ||
             !parse_limit(PyTuple_GET_ITEM(dense_limits, i), &batch->queries[i].dense_limit))

@@ -36,7 +36,7 @@ bool parse_lexical_batch(PyObject *arguments, const Shard *const *shards, size_t
 /* Returns false, with an exception set, if a search of `batch` has read a damaged block. */
 bool check_lexical_batch(const LexicalBatch *batch);
 
-extern PyTypeObject shard_view_type, segment_view_type, scan_pool_type, scan_task_type;
+extern PyTypeObject shard_view_type, segment_view_type, postings_view_type, scan_pool_type, scan_task_type;
 
 PyObject *bind_search(PyObject *module, PyObject *arguments);
 PyObject *bind_assign_lists(PyObject *module, PyObject *arguments);

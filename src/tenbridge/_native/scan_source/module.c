@@ -43,7 +43,7 @@ PyMODINIT_FUNC PyInit_scan(void) {
     for (size_t i = 0; !kernels; i++)
         if (all_kernels[i]->is_supported()) kernels = all_kernels[i];
     PyObject *module = PyModule_Create(&definition);
-    PyTypeObject *types[] = {&shard_view_type, &segment_view_type, &scan_pool_type, &scan_task_type};
+    PyTypeObject *types[] = {&shard_view_type, &segment_view_type, &postings_view_type, &scan_pool_type, &scan_task_type};
     for (size_t i = 0; module && i < Py_ARRAY_LENGTH(types); i++)
         if (PyModule_AddType(module, types[i]) < 0) Py_CLEAR(module);
     return module;

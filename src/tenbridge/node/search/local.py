@@ -439,9 +439,9 @@ def _get_short_scan(batch: QueryBatch, plan: SearchPlan) -> ShortScan | None:
     if plan.short_scan is None:
         try:
             scan = plan.scan.limit_time(MAX_LOOP_HOLD_S, MAX_LOOP_INDEXED_BYTES)
-        except TenbridgeError:
+            plan.short_scan = None if scan is None else ShortScan(scan)
+        except (TenbridgeError, ValueError):
             return None
-        plan.short_scan = None if scan is None else ShortScan(scan)
     return plan.short_scan
 
 

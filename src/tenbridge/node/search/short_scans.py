@@ -5,7 +5,7 @@ import math
 from collections.abc import Callable
 
 from tenbridge._native import scan as native
-from tenbridge.index.hybrid import LexicalSearch
+from tenbridge.index.hybrid import LexicalArguments
 from tenbridge.protocol.search import QueryBatch
 from tenbridge.terms.hybrid import choose_dense_limit
 from tenbridge.terms.scan import ShardScan
@@ -21,16 +21,14 @@ class ShortScan:
     __slots__ = ("_dense_limits", "_postings", "index_scan")
 
     def __init__(self, scan: ShardScan) -> None:
+        """Raises ValueError if the postings do not fit the rows."""
         self.index_scan = scan.unfiltered_scan
-        self._postings = scan.postings or ()
+        self._postings = native.PostingsView(self.index_scan.shards, scan.postings) if scan.postings else ()
         self._dense_limits = (choose_dense_limit(scan.snapshots.values()),)
 
-    def create_lexical_search(self, batch: QueryBatch) -> LexicalSearch | None:
+    def create_lexical_search(self, batch: QueryBatch) -> LexicalArguments | None:
         terms = batch.scored_terms
-        if not terms:
-            return None
-        # The constructor of a named tuple is a Python function.
-        return tuple.__new__(LexicalSearch, (self._postings, terms, self._dense_limits * len(terms)))
+        return (self._postings, terms, self._dense_limits * len(terms)) if terms else None
 
 
 class ShortScanPool:
