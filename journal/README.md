@@ -65,6 +65,7 @@ The causes of fixed bugs are in [`bugs/`](bugs/README.md).
 - [Confirming a version by a majority](majority-confirmation.md)
 - [Changing the members without moving a version backward](membership-changes.md)
 - [From 600 to 1,800 queries/s on one machine](merged-batches.md)
+- [The event-loop time of one message](message-cost.md)
 - [What a migration does to a node's event loop](migration-stalls.md)
 - [Shortening a migration and a load](migration-time.md)
 - [Matching names](name-matching.md)

@@ -1,5 +1,5 @@
 #!/bin/sh
-# Runs the tests of the indexes against C modules built with AddressSanitizer and UndefinedBehaviorSanitizer.
+# Runs the tests of the indexes and the transport against C modules built with AddressSanitizer and UndefinedBehaviorSanitizer.
 # `make test-sanitizers` runs it from the repository root. Arguments are passed to pytest.
 set -eu
 python=${PYTHON:-python3}
