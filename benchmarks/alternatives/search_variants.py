@@ -4,6 +4,7 @@ Name them in `TENBRIDGE_VARIANTS`, in the environment of servers that have bench
 repository on their PYTHONPATH: for example, "duplicate_requests set_batch_interval=0.02".
 """
 
+import asyncio
 import ctypes
 import math
 import os
@@ -12,7 +13,7 @@ import time
 from collections import Counter
 
 from tenbridge import executor, service
-from tenbridge.audit import log
+from tenbridge.audit import copying, log
 from tenbridge.fanout import routing
 from tenbridge.gateway.search import batching, document_fetch, engine, sites, turns
 from tenbridge.gateway.search.scatter import Scatter
@@ -197,6 +198,30 @@ def skip_node_audit_wait() -> None:
     """A node sends hits before their record is durable, so a crash can lose the record of a disclosure."""
     log.AuditLog.call_after_flush = lambda audit, mark, timeout_s, callback: callback()
     log.AuditLog.is_durable = lambda audit, mark: True
+
+
+def delay_audit_copies(delay_s: float) -> None:
+    """Blocks share a message, so a lost machine loses `delay_s` of records (journal/audit-block-cost.md)."""
+    send_block, check_copies, blocks = copying.AuditCopier._send_block, copying.AuditCopier._check_copies, []
+
+    def send_blocks(copier) -> None:
+        while blocks:
+            send_block(copier, blocks.pop(0))
+
+    def hold_block(copier, block) -> None:
+        if not blocks:
+            asyncio.get_running_loop().call_later(delay_s, send_blocks, copier)
+        blocks.append(block)
+
+    async def send_and_check(copier) -> None:
+        send_blocks(copier)
+        await check_copies(copier)
+
+    copying.AuditCopier._send_block, copying.AuditCopier._check_copies = hold_block, send_and_check
+
+
+def skip_audit_copies() -> None:
+    copying.AuditCopier.__init__ = lambda *arguments: None
 
 
 def set_sync_time(duration_s: float) -> None:
