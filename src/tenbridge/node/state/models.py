@@ -46,7 +46,9 @@ class NodeModels:
         self.round_digests: frozenset[str] = frozenset()
         # The models of the rollout record, which members exchange while no coordinator delivers them.
         self.record_digests: frozenset[str] = frozenset()
+        self.building_digest: str | None = None
         self._network = network
+        self._gateway_pacer = budget.create_pacer(timeout_s) if budget else None
         self.store = ModelStore(directory, budget.create_pacer(timeout_s) if budget else None)
         self._site = network.get_site(network.identity.site)
         self._coordinator_sources: list[ModelSource] = [
@@ -99,7 +101,12 @@ class NodeModels:
     async def _handle_read(self, caller: Identity, request: ReadModelRequest) -> ModelChunk:
         if request.needs_verification:
             await self.fetch(request.sha256, SERVED_VERIFICATION_INTERVAL_S if request.offset else 0.0)
-        return await self.store.read_chunk(caller, request)
+        chunk = await self.store.read_chunk(caller, request)
+        # All gateways fetch a new model at once, and have no budget. The first chunk has a short timeout.
+        is_paced = caller.role == "gateway" and request.sha256 == self.building_digest and request.offset
+        if is_paced and chunk.content and self._gateway_pacer is not None:
+            await self._gateway_pacer.pace_step(len(chunk.content), len(chunk.content) / chunk.total_bytes)
+        return chunk
 
     async def _handle_member_read(self, caller: Identity, request: ReadModelRequest) -> ModelChunk:
         if request.sha256 not in self.record_digests:

@@ -176,6 +176,8 @@ class VersionSlots:
     async def _update_encoders(self) -> None:
         digests = self._get_dimensions()
         self._models.record_digests = frozenset(digests)
+        record = self._shards.record
+        self._models.building_digest = record.building.sha256 if record and record.building else None
         if retired := [self.encoders.pop(sha256) for sha256 in self.encoders.keys() - digests.keys()]:
             # Dropping the last reference unmaps the weights, which takes milliseconds.
             await asyncio.to_thread(retired.clear)
