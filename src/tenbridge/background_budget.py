@@ -46,6 +46,11 @@ class BackgroundBudget:
         self._refill_bucket(read_clock())
         return self._search_rate
 
+    def is_limited(self) -> bool:
+        """Return whether the last control interval had searches."""
+        self._refill_bucket(read_clock())
+        return self.bytes_per_s < math.inf
+
     def create_pacer(self, timeout_s: float) -> "TaskPacer":
         return TaskPacer(self, timeout_s)
 

@@ -25,6 +25,7 @@ from tenbridge.node.worker.client import JobCallbacks, WorkerClient
 from tenbridge.node.worker.jobs import BuildJob
 from tenbridge.protocol.configuration import ReplicaState
 from tenbridge.service import FALLBACK_INTERVAL_S, TaskSet
+from tenbridge.storage.models import SERVED_VERIFICATION_INTERVAL_S
 from tenbridge.storage.rows import RowSnapshot
 
 logger = logging.getLogger(__name__)
@@ -216,7 +217,7 @@ class IndexMaintenance:
         return index if index is planner() else None
 
     async def _build_segment(self, sha256: str, job: IndexJob) -> None:
-        model_path = await self._models.fetch(sha256)
+        model_path = await self._models.fetch(sha256, SERVED_VERIFICATION_INTERVAL_S)
         sample_queries, sample_texts = await self._sampler.collect_calibration_samples(job)
         with self._assignments.borrow_workers(sha256, job) as helpers:
             build_job = BuildJob(

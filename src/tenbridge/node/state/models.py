@@ -30,6 +30,8 @@ from tenbridge.transport.network import Network
 
 # From this many sites on, one node per site keeps a retired model. Below it, all nodes of shard 0 do.
 MIN_SITES_FOR_SINGLE_COPY = 9
+# A small part of the time after which peers consider a node without the weights stalled.
+MAX_LOAD_DELAY_S = 2.0
 
 
 class NodeModels:
@@ -48,6 +50,7 @@ class NodeModels:
         self.record_digests: frozenset[str] = frozenset()
         self.building_digest: str | None = None
         self._network = network
+        self._budget = budget
         self._gateway_pacer = budget.create_pacer(timeout_s) if budget else None
         self.store = ModelStore(directory, budget.create_pacer(timeout_s) if budget else None)
         self._site = network.get_site(network.identity.site)
@@ -73,6 +76,14 @@ class NodeModels:
         path = await self.store.fetch(sha256, sources, max_age_s)
         os.utime(path)
         return path
+
+    async def wait_for_load_time(self, sha256: str) -> None:
+        """While searches arrive, delay the building model's load and the start of its backfill at random.
+
+        All nodes learn of it at once, and neither step can be paced (journal/small-sites.md).
+        """
+        if sha256 == self.building_digest and self._budget and self._budget.is_limited():
+            await asyncio.sleep(random.uniform(0, MAX_LOAD_DELAY_S))
 
     async def maintain_archive(self, active_version: int, models: Sequence[ModelReference]) -> None:
         """Fetch the absent or corrupt weights that this node must keep, and remove the others."""

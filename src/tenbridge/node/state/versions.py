@@ -10,7 +10,7 @@ from tenbridge.clock import read_clock
 from tenbridge.config import Settings
 from tenbridge.encoder.base import Encoder
 from tenbridge.encoder.loading import load_encoder
-from tenbridge.errors import VersionNotReadyError
+from tenbridge.errors import CorruptionError, VersionNotReadyError
 from tenbridge.files import list_matching_paths, sync_path
 from tenbridge.index.column import truncate_column
 from tenbridge.index.version_index import VersionIndex
@@ -18,6 +18,7 @@ from tenbridge.node.state.models import NodeModels
 from tenbridge.node.state.shards import LocalShards
 from tenbridge.rollout.signing import Verifier
 from tenbridge.service import FALLBACK_INTERVAL_S, TaskSet, call_for_each
+from tenbridge.storage.models import SERVED_VERIFICATION_INTERVAL_S
 from tenbridge.storage.record_file import RecordFile
 from tenbridge.storage.rows import RowSnapshot
 
@@ -184,6 +185,12 @@ class VersionSlots:
         await call_for_each(self._load_encoder, [sha256 for sha256 in digests if sha256 not in self.encoders])
 
     async def _load_encoder(self, sha256: str) -> None:
-        path = await self._models.fetch(sha256)
-        self.encoders[sha256] = await asyncio.to_thread(load_encoder, path, for_server=True)
+        """`load_encoder` verifies its own copy, so only its failure needs another pass over the file."""
+        path = await self._models.fetch(sha256, SERVED_VERIFICATION_INTERVAL_S)
+        await self._models.wait_for_load_time(sha256)
+        try:
+            self.encoders[sha256] = await asyncio.to_thread(load_encoder, path, for_server=True)
+        except (CorruptionError, OSError):
+            await self._models.fetch(sha256)
+            raise
         self._shards.report_change()
