@@ -68,6 +68,7 @@ The causes of fixed bugs are in [`bugs/`](bugs/README.md).
 - [The event-loop time of one message](message-cost.md)
 - [What a migration does to a node's event loop](migration-stalls.md)
 - [Shortening a migration and a load](migration-time.md)
+- [Keeping the backfill off the event loop](local-backfill.md)
 - [Matching names](name-matching.md)
 - [Names in published models](names-in-models.md)
 - [A native index instead of faiss](native-index.md)

@@ -35,7 +35,7 @@ training samples keep their round's deadline beside a backfill that has hours.
 `encoder_max_documents_per_s` now caps a node's backfill through the limiter of `reembed_rate_limit`. The sleeping
 encoder wrapper is gone, and stored configuration files still open.
 
-## The controller
+## The first controller
 
 Work that passes through a node's own process shares one budget, in bytes per second: the backfill, segment copies, a learner's snapshot,
 training samples, model downloads and bulk puts. A byte counts by its cost: five times in a put, and a third in a backfill or a segment copy. Twice a second, the node compares the upper quartile of its searches' queueing
@@ -46,3 +46,30 @@ delay with a baseline, which it measures while the budget is at its minimum of 8
 | None | Unlimited |
 | Within 1.25 times the baseline plus 1 ms | Rises by a quarter |
 | Above that | Halves |
+
+## A share of the event loop
+
+At 400M documents that controller was blind to the tail. It rose until a quarter of one node's searches queued, while a search waits for the slowest of 58 replica sets. It also needed a baseline, which the hosts' stolen time moved.
+
+The budget is still in bytes, with the same weights and minimum. Twice a second it is now set to the rate that was used, times 20% over the loop's measured busy share, and at most doubled.
+That share is the thread's CPU time plus its waits for a core, so it includes the searches, the transport and a follower's work. As if all of it were background work, the step never overshoots.
+
+| Option | Verdict |
+|---|---|
+| A fixed rate | Fitted to one machine's speed |
+| Time each background step, and allow 8% | Not built: most of a step's cost is in the transport, outside the step |
+| **Fill the loop to 20%, searches included** | No baseline and no quantile. Beside searches that take more, only the minimum remains. |
+
+Three nodes on one core each, of a busy machine:
+
+| | c35c0dfc | The new budget |
+|---|---|---|
+| A shared backfill of 750,000 documents at 150 searches/s: duration, s | 9.1 to 9.8 | 14.2, 17.3 |
+| Its loops' busy share, % | 17.4 to 18.9 | 12.4, 13.2 |
+| Its turns over 1 ms, per second | 40 to 56 | 18, 22 |
+| Refilling an empty node with them at 100 searches/s, s; one run | 58 | 52 |
+| A bulk load at 50 searches/s, documents/s | 8,688, 8,354 | 7,820, 7,553 |
+| Its searches' p99, ms | 76, 77 | 69, 72 |
+
+The second column includes other changes of the same day. A bulk load on nodes with spare cores will lose more than these 10%, because the old budget could rise further there. That was not measured.
+The backfill's loop time per row stayed the same, so [it left the loop](local-backfill.md).

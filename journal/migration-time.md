@@ -108,7 +108,7 @@ In a build of 1.9M rows with AVX-512, assigning rows to lists took 111 of 143 co
 6. On activation, shard 0 retires the old version in two entries. The first makes searches under it confirm
    the log instead of trusting a lease; the second refuses them. So a dead replica causes no outage.
 
-Step 3 also refills a replica after a lost disk or a corrupt file. A replica serves a version only while it
+While searches arrive, [each node embeds all rows itself](local-backfill.md) before step 3. Step 3 also refills a replica after a lost disk or a corrupt file. A replica serves a version only while it
 has no missing row. The retired index stays on disk until the next build needs its slot, so a rollback to it
 embeds only the rows written since.
 
@@ -119,7 +119,7 @@ the generated units), and are niced otherwise. That priority governs training an
 other than those that an [urgent erasure](../docs/how-to/erasure.md#schedule-and-cost) waits for. Embedding rows of the active version is only niced.
 
 Work that passes through a node's own process shares one budget: the backfill, segment copies, a learner's snapshot, training samples, model downloads and bulk puts.
-The budget is unlimited without searches. Otherwise it [adapts to their queueing delay](background-budget.md#the-controller), down to 8 MiB/s.
+The budget is unlimited without searches. Otherwise it [fills a share of the event loop](background-budget.md#a-share-of-the-event-loop), down to 8 MiB/s.
 
 Whatever the budget, it stretches a backfill, a snapshot or a segment copy to at most an eighth of `rollout_timeout_s`, a sample to
 an eighth of `round_timeout_s`, and a model download or a bulk put to 15 s.
