@@ -5,6 +5,7 @@ import unicodedata
 from collections.abc import Iterator, Sequence
 from enum import IntEnum
 from functools import cache
+from itertools import chain, pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -26,6 +27,8 @@ class CharacterClass(IntEnum):
 
 # A token, in a text whose characters are replaced by their `CharacterClass`.
 _TOKEN = re.compile("\1[\1\3\4]*|[\2\U00020000-\U0003ffff][\3\4]*")
+# The same in an ASCII text itself.
+_ASCII_TOKEN = re.compile("([0-9A-Za-z]+)")
 # The first two planes; the C code classifies the rest by range.
 _CLASSIFIED_CODE_POINTS = 0x20000
 # Unassigned code points (Cn) count as letters, so a newer Unicode database rarely changes a class.
@@ -107,3 +110,11 @@ def _normalize_texts(texts: Sequence[str]) -> tuple[str, ...]:
 def locate_tokens(text: str) -> Iterator[tuple[int, int]]:
     """Yield the start and stop of each of the hashed encoder's tokens."""
     return (match.span() for match in _TOKEN.finditer(text.translate(get_character_classes())))
+
+
+def split_at_tokens(text: str) -> list[str]:
+    """Return the parts of `text`: its tokens at the odd indexes, and what is around them at the even ones."""
+    if text.isascii():
+        return _ASCII_TOKEN.split(text)
+    bounds = [0, *chain.from_iterable(locate_tokens(text)), len(text)]
+    return [text[start:stop] for start, stop in pairwise(bounds)]

@@ -165,7 +165,7 @@ def _train_update(job: TrainJob, directory: Path) -> TrainResult:
     layouts = create_layouts(encoder, job.site_count)
     reasons: dict[SumKind, AbstentionReason] = {}
     if sample.texts:
-        texts = sample.texts if vocabulary is None else list(map(vocabulary.filter_text, sample.texts))
+        texts = sample.texts if vocabulary is None else vocabulary.filter_texts(sample.texts)
         statistics = count_statistics(encoder, texts, sample.texts)
         _write_payload(job, encoder, SumKind.STATISTICS, np.empty(0, np.float32), statistics)
     else:

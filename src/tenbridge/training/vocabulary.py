@@ -5,20 +5,27 @@ bigrams and the rows that they train. A threshold on hashed features would not, 
 """
 
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from itertools import chain
 
-from tenbridge.encoder.features import locate_tokens, normalize_text
+from tenbridge.encoder.features import locate_tokens, normalize_text, split_at_tokens
 from tenbridge.training.samples import Pair, SiteSample
 from tenbridge.training.vocabulary_sum import compute_cells, decode_shared_cells
+
+# A lookup has a fixed cost, whatever its number of words.
+_TEXTS_PER_LOOKUP = 64
 
 
 def select_words(sample: SiteSample, max_word_count: int) -> list[str]:
     """Return the `max_word_count` words that occur in the most distinct texts and queries of `sample`."""
     counts: Counter[str] = Counter()
     for text in dict.fromkeys(chain(sample.texts, *sample.pairs, *sample.negative_pairs)):
-        words = dict.fromkeys(text[start:stop] for start, stop in locate_tokens(text))
-        counts.update(dict.fromkeys(map(normalize_text, words), 1))
+        if text.isascii():
+            words: Iterable[str] = split_at_tokens(normalize_text(text))[1::2]
+        else:
+            words = map(normalize_text, dict.fromkeys(split_at_tokens(text)[1::2]))
+        # A mapping would be counted in Python.
+        counts.update(dict.fromkeys(words).keys())
     return [word for word, _ in counts.most_common(max_word_count)]
 
 
@@ -28,25 +35,32 @@ class Vocabulary:
     def __init__(self, shared_cells: bytes, key: bytes) -> None:
         self._is_cell_shared = decode_shared_cells(shared_cells)
         self._key = key
-        self._is_word_shared: dict[str, bool] = {}
+        # Each word that has been looked up maps to itself, or to a space.
+        self._replacements: dict[str, str] = {}
 
     def filter_text(self, text: str) -> str:
         """Replace each word that is not in the vocabulary by a space."""
-        kept_parts, kept_start = [], 0
-        for start, stop in locate_tokens(text):
-            if not self._contains_word(text[start:stop]):
-                kept_parts.append(text[kept_start:start])
-                kept_start = stop
-        return " ".join([*kept_parts, text[kept_start:]])
+        return self.filter_texts([text])[0]
+
+    def filter_texts(self, texts: Sequence[str]) -> list[str]:
+        remainders = []
+        for start in range(0, len(texts), _TEXTS_PER_LOOKUP):
+            part_lists = list(map(split_at_tokens, texts[start : start + _TEXTS_PER_LOOKUP]))
+            words = set(chain.from_iterable(parts[1::2] for parts in part_lists))
+            self._look_up_words(list(words.difference(self._replacements)))
+            for parts in part_lists:
+                parts[1::2] = map(self._replacements.__getitem__, parts[1::2])
+                remainders.append("".join(parts))
+        return remainders
 
     def filter_pairs(self, pairs: Sequence[Pair]) -> list[Pair]:
         """A pair is left out if its query or its document has no word left."""
-        filtered = {text: self.filter_text(text) for text in set(chain.from_iterable(pairs))}
+        texts = list(set(chain.from_iterable(pairs)))
+        filtered = dict(zip(texts, self.filter_texts(texts), strict=True))
         usable_texts = {text for text, remainder in filtered.items() if any(locate_tokens(remainder))}
         return [(filtered[pair[0]], filtered[pair[1]]) for pair in pairs if usable_texts.issuperset(pair)]
 
-    def _contains_word(self, word: str) -> bool:
-        if (is_shared := self._is_word_shared.get(word)) is None:
-            cells = compute_cells(normalize_text(word), self._key, len(self._is_cell_shared))
-            is_shared = self._is_word_shared[word] = bool(self._is_cell_shared[cells].all())
-        return is_shared
+    def _look_up_words(self, words: list[str]) -> None:
+        cells = compute_cells(map(normalize_text, words), self._key, len(self._is_cell_shared))
+        for word, is_shared in zip(words, self._is_cell_shared[cells].min(axis=1).tolist(), strict=True):
+            self._replacements[word] = word if is_shared else " "

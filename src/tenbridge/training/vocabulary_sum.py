@@ -77,8 +77,7 @@ def create_vocabulary_layout(block_count: int) -> PayloadLayout:
 def mark_words(words: Iterable[str], key: bytes, block_count: int) -> NDArray[np.uint32]:
     """Return a site's counters for the vocabulary sum: 1 in the cells of its `words`, and 0 elsewhere."""
     cells = np.zeros(block_count * _CELLS_PER_BLOCK, np.min_scalar_type(block_count))
-    for word in words:
-        cells[compute_cells(word, key, len(cells))] = 1
+    cells[compute_cells(words, key, len(cells))] = 1
     return cells.view(np.uint32)
 
 
@@ -101,6 +100,9 @@ def decode_shared_cells(shared_cells: bytes) -> NDArray[np.uint8]:
     return np.unpackbits(np.frombuffer(zlib.decompress(shared_cells) if shared_cells else b"\0", np.uint8))
 
 
-def compute_cells(word: str, key: bytes, cell_count: int) -> NDArray[np.uint64]:
-    digest = hashlib.blake2b(word.encode(), digest_size=8 * _CELLS_PER_WORD, key=key).digest()
-    return np.asarray(np.frombuffer(digest, "<u8") % cell_count, np.uint64)
+def compute_cells(words: Iterable[str], key: bytes, cell_count: int) -> NDArray[np.uint64]:
+    """Return one row per word."""
+    digests = bytearray()
+    for word in words:
+        digests += hashlib.blake2b(word.encode(), digest_size=8 * _CELLS_PER_WORD, key=key).digest()
+    return np.asarray(np.frombuffer(digests, "<u8") % cell_count, np.uint64).reshape(-1, _CELLS_PER_WORD)
