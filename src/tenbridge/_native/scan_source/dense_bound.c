@@ -90,7 +90,10 @@ static DensePlan plan_dense_search(const Search *search, bool is_required) {
     /* An exact scan costs the same for any limit, so it returns as many hits as add little to that. */
     float hit_cost = estimate_hit_cost(search);
     float limit = select_maximum(DENSE_LIMIT_GROWTH * last_limit, index->exact_seconds / hit_cost / DENSE_LIMIT_GROWTH);
-    limit = select_minimum(select_maximum(limit, select_maximum(search->ranking->limit, search->min_dense_limit)), MAX_LIMIT);
+    /* Any complete search confirms an estimated bound. Only rows without terms, or a lower bound, need k hits. */
+    bool confirms_estimate = is_required && search->is_bound_estimate && find_required_score(search, search->queue->dense_bound);
+    size_t hit_count = confirms_estimate ? 0 : search->ranking->limit;
+    limit = select_minimum(select_maximum(limit, select_maximum(hit_count, search->min_dense_limit)), MAX_LIMIT);
     /* A search for a query on no topic costs about the same for the next limit, so it is not run for both. */
     if (is_optional && DENSE_LIMIT_GROWTH * limit * hit_cost < MAX_HITS_COST_SHARE * search->segment_seconds)
         limit = select_minimum(DENSE_LIMIT_GROWTH * limit, MAX_LIMIT);
@@ -166,7 +169,7 @@ static float count_dependent_hits(const Search *search) {
 
 bool complete_dense_search(Search *search) {
     /* A row without terms ranks after all hits of a complete vector search, so k of those exclude it too. */
-    if (search->dense_limit) return false;
+    if (search->dense_limit >= search->ranking->limit) return false;
     if (find_required_score(search, search->queue->dense_bound)) {
         float hit_count = select_minimum(search->ranking->limit, CALIBRATED_LIMIT);
         float max_count = MAX_DEPENDENT_MISS_SHARES * search->index->miss_share * hit_count;
