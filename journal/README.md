@@ -14,6 +14,7 @@ The causes of fixed bugs are in [`bugs/`](bugs/README.md).
 - [Backup and restore](backup-and-restore.md)
 - [The main number of the baseline](baseline-comparison.md)
 - [Benchmark driver](benchmark-driver.md)
+- [Builds and the scan's tail at 10M documents](full-size-nodes.md)
 - [A bulk load and other banks' searches](bulk-load-interference.md)
 - [Bulk loading](bulk-loading.md)
 - [Bursts on one machine](burst-cost.md)
