@@ -9,6 +9,7 @@ The causes of fixed bugs are in [`bugs/`](bugs/README.md).
 - [The audit log records the hits that a member received](audit-of-hits.md)
 - [What a search waits for at the audit logs](audit-waits.md)
 - [Another node holds a copy of each audit file](audit-copies.md)
+- [What an audit block costs](audit-block-cost.md)
 - [One background budget](background-budget.md)
 - [Making migrations yield to searches](background-work.md)
 - [Backup and restore](backup-and-restore.md)

@@ -16,7 +16,7 @@ Every other saved item survives one lost disk.
 
 ## Design
 
-A copy is a prefix of one file, named by the number and digest of the file's first block, since a new disk starts at number 0 again. The holder writes each block to the page cache at once,
+A copy is a prefix of one file, named by the number and digest of the file's first block, since a new disk starts at number 0 again. The holder writes the blocks to the page cache [within 0.1 s](audit-block-cost.md),
 and syncs when the owner checks the copy's size, twice a second. Every 5 s the owner lists its copies at all nodes. From those lists alone it decides to fill a gap, to choose another holder, or to release a copy.
 
 The holder deletes only what the owner proves to have: a release carries the length and SHA-256 of the owner's file. The other blocks become a log of their own, which the usual commands read.
