@@ -21,7 +21,7 @@ import sys
 import tempfile
 import time
 from collections import Counter
-from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
@@ -226,7 +226,9 @@ def measure_rate(
     arguments: argparse.Namespace, banks: list[Bank], ca_file: Path, node_pids: list[int], rate: float
 ) -> None:
     def read_totals() -> Counter[str]:
-        totals = sum((read_counters(bank.site, ca_file) for bank in banks), Counter())
+        """A gateway beside stubs needs seconds for its metrics."""
+        with ThreadPoolExecutor(len(banks)) as threads:
+            totals = sum(threads.map(lambda bank: read_counters(bank.site, ca_file), banks), Counter())
         return totals + Counter(node_cpu_s=sum(map(read_cpu_time, node_pids)))
 
     with multiprocessing.Manager() as manager, ProcessPoolExecutor(arguments.clients) as executor:
@@ -294,11 +296,18 @@ def measure_site(stack: ExitStack, arguments: argparse.Namespace, directory: Pat
     ]
     gateway_load.wait_for_gateway(state.sites[-1], ca_file, 1)
     load_documents(msgspec.convert(state, Cluster, from_attributes=True), arguments)
-    gateway_load.wait_for_gateway(banks[-1].site, ca_file, GATEWAYS_PER_BANK)
-    for core in node_cores * arguments.competitors:
-        start_process(stack, ["-IS", "-c", "while True: pass"], Path(os.devnull), {core})
-    for rate in arguments.rates:
-        measure_rate(arguments, banks, ca_file, node_pids, rate)
+    with ThreadPoolExecutor(len(banks)) as threads:
+        list(
+            threads.map(
+                lambda bank: gateway_load.wait_for_gateway(bank.site, ca_file, GATEWAYS_PER_BANK), banks
+            )
+        )
+    for competitor_count, rate in itertools.product(arguments.competitors, arguments.rates):
+        with ExitStack() as competitors:
+            for core in node_cores * competitor_count:
+                start_process(competitors, ["-IS", "-c", "while True: pass"], Path(os.devnull), {core})
+            print(f"competitors={competitor_count}", end=" ", flush=True)
+            measure_rate(arguments, banks, ca_file, node_pids, rate)
 
 
 def main() -> None:
@@ -309,7 +318,9 @@ def main() -> None:
     parser.add_argument("--origin-exponent", type=float, default=0.5, help="of the banks' Zipf shares")
     parser.add_argument("--documents", type=int, default=20_000, help="of the real site")
     parser.add_argument("--node-cores", type=int, default=3, help="of all three nodes")
-    parser.add_argument("--competitors", type=int, default=0, help="busy processes on each of those cores")
+    parser.add_argument(
+        "--competitors", type=int, nargs="+", default=[0], help="busy processes per such core"
+    )
     parser.add_argument("--paused-nodes", type=int, choices=(1, 2, 3), default=2)
     parser.add_argument("--pause-count", type=int, default=3)
     parser.add_argument("--pause-interval", type=float, default=4, help="seconds")
