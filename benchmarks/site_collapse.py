@@ -302,6 +302,8 @@ def measure_site(stack: ExitStack, arguments: argparse.Namespace, directory: Pat
                 lambda bank: gateway_load.wait_for_gateway(bank.site, ca_file, GATEWAYS_PER_BANK), banks
             )
         )
+    if arguments.kill_node:
+        os.kill(node_pids.pop(), signal.SIGKILL)
     for competitor_count, rate in itertools.product(arguments.competitors, arguments.rates):
         with ExitStack() as competitors:
             for core in node_cores * competitor_count:
@@ -322,6 +324,7 @@ def main() -> None:
         "--competitors", type=int, nargs="+", default=[0], help="busy processes per such core"
     )
     parser.add_argument("--paused-nodes", type=int, choices=(1, 2, 3), default=2)
+    parser.add_argument("--kill-node", action="store_true", help="before the load starts")
     parser.add_argument("--pause-count", type=int, default=3)
     parser.add_argument("--pause-interval", type=float, default=4, help="seconds")
     parser.add_argument("--stall-fraction", type=float, default=STALL_FRACTION, help="of the shard requests")
