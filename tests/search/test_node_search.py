@@ -15,7 +15,7 @@ from tenbridge.executor import ScanExecutor
 from tenbridge.fanout.routing import Target
 from tenbridge.index.hits import list_hit_rows, select_hits
 from tenbridge.node.search import costs, documents, local
-from tenbridge.node.search.service import MAX_REQUESTS_PER_TURN, SearchService
+from tenbridge.node.search.service import MAX_BACKLOG_REQUESTS, MAX_REQUESTS_PER_TURN, SearchService
 from tenbridge.node.state.shards import LocalShards, ShardReplica
 from tenbridge.protocol.configuration import ReplicaState
 from tenbridge.protocol.documents import Document
@@ -438,14 +438,20 @@ def test_only_a_success_cancels_the_backup(run_scenario):
 
 def test_backlog_beyond_one_turn_is_refused_and_the_rest_is_answered(run_scenario):
     async def scenario(node):
-        calls = [node.start_search() for _ in range(MAX_REQUESTS_PER_TURN)]
-        with pytest.raises(OverloadedError):
-            node.start_search()
-        for call in calls:
+        for limit in (MAX_BACKLOG_REQUESTS, MAX_REQUESTS_PER_TURN, MAX_REQUESTS_PER_TURN):
+            node.audit_records.clear()
+            calls = [node.start_search() for _ in range(limit)]
+            with pytest.raises(OverloadedError):
+                node.start_search()
+            for call in calls:
+                node.check_reply(await call.future)
+            assert sorted(each.is_admitted for each in node.audit_records) == [False] + [True] * len(calls)
+            await asyncio.sleep(0)
+        for _ in range(MAX_REQUESTS_PER_TURN):
+            node.check_reply(await node.start_search().future)
+            await asyncio.sleep(0)
+        for call in [node.start_search() for _ in range(3 * MAX_REQUESTS_PER_TURN)]:
             node.check_reply(await call.future)
-        assert sorted(each.is_admitted for each in node.audit_records) == [False] + [True] * len(calls)
-        await asyncio.sleep(0)
-        node.check_reply(await node.start_search().future)
 
     run_scenario(scenario)
 

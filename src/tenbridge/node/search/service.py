@@ -49,6 +49,9 @@ from tenbridge.transport.network import IncomingCall, Network
 # Bounds the queue in the sockets, where a request's deadline does not run. Without it, an overloaded node
 # answers only requests that their callers have given up (journal/search-path.md).
 MAX_REQUESTS_PER_TURN = 128
+# Shorter turns save the rest, up to this limit of one turn. So a standing queue is refused, but not the
+# backlog of a pause, which drains by itself (journal/bounded-amplification.md).
+MAX_BACKLOG_REQUESTS = 4 * MAX_REQUESTS_PER_TURN
 # The end of a turn is observed only from this count on, because that costs a further turn.
 _WATCHED_REQUEST_COUNT = 16
 
@@ -74,7 +77,7 @@ class SearchService:
         self._budget = budget
         self._searcher = searcher = LocalSearcher(shards, SearchCounters(), network.flusher)
         self._readiness = ReadinessMonitor(shards)
-        self._turn_request_count = 0
+        self._turn_request_count, self._turn_request_limit = 0, MAX_BACKLOG_REQUESTS
         self._lag_meter = LoopLagMeter()
         self._backups = BackupRequests(network, lambda: searcher.pool.idle_thread_count > 0)
         self._routes = [
@@ -98,10 +101,12 @@ class SearchService:
         self._turn_request_count += 1
         if self._turn_request_count == _WATCHED_REQUEST_COUNT:
             asyncio.get_running_loop().call_soon(self._reset_request_count)
-        elif self._turn_request_count > MAX_REQUESTS_PER_TURN:
-            raise OverloadedError(f"more than {MAX_REQUESTS_PER_TURN} searches waited for the event loop")
+        elif self._turn_request_count > self._turn_request_limit:
+            raise OverloadedError(f"more than {self._turn_request_limit} searches waited for the event loop")
 
     def _reset_request_count(self) -> None:
+        saved_count = max(self._turn_request_limit - self._turn_request_count, 0)
+        self._turn_request_limit = min(saved_count + MAX_REQUESTS_PER_TURN, MAX_BACKLOG_REQUESTS)
         self._turn_request_count = 0
 
     def _receive_site_request(self, call: IncomingCall, request: SiteRequest) -> None:
