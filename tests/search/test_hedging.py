@@ -118,9 +118,10 @@ def test_no_hedge_is_sent_while_all_other_nodes_are_as_slow(slow_names, expected
 
 
 @pytest.mark.parametrize(
-    ("latencies_s", "idle_s", "expected_count"), [([0.05], 0.1, 1), ([0.05, 0.002], 0.1, 2), ([0.05], 1, 2)]
+    ("latencies_s", "idle_s", "expected_count"),
+    [([0.05, 0.05], 0.1, 1), ([0.05], 0.1, 2), ([0.05, 0.05, 0.002], 0.1, 2), ([0.05, 0.05], 1, 2)],
 )
-def test_one_slow_reply_postpones_hedges_until_the_next_reply(latencies_s, idle_s, expected_count):
+def test_two_slow_replies_postpone_hedges_until_a_prompt_one(latencies_s, idle_s, expected_count):
     harness, now = Harness(max_hedges=1), START + idle_s
     harness.serve_requests(60, dict.fromkeys("abc", 0.002))
     for latency_s in latencies_s:

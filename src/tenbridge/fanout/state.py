@@ -236,7 +236,7 @@ class Fanout(Generic[UnitT]):
         """If all other targets have recently been as slow, they are overloaded, and a hedge adds to that.
 
         Their averages need dozens of replies to show a backlog, and each of many callers gets only a few
-        while it lasts. So the route's latest reply counts in full.
+        while it lasts. So the route's latest replies count in full.
         """
         route, first = subrequest.route, subrequest.open_attempts[0]
         other_times_s = [
@@ -244,7 +244,7 @@ class Fanout(Generic[UnitT]):
             for target in route.targets
             if target not in subrequest.tried_targets and target.link.is_connected
         ]
-        service_time_s = max(min(other_times_s, default=0.0), route.get_latest_service_time(first.send_time))
+        service_time_s = max(min(other_times_s, default=0.0), route.estimate_backlog(first.send_time))
         return (
             first.send_time
             + first.target.link.round_trip_s
