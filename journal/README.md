@@ -77,6 +77,7 @@ The causes of fixed bugs are in [`bugs/`](bugs/README.md).
 - [What an exchange costs a node, and the native scan threads](native-scan-threads.md)
 - [A search missed a copy of its query](nearest-lists.md)
 - [A new user's trial](new-user-trial.md)
+- [A node's loop time per exchange, and a second event loop](node-loop-time.md)
 - [The node's side of a search](node-search-path.md)
 - [One snapshot per node state](node-snapshot.md)
 - [Identifiers in metadata, and notices from stored evidence](notices-from-evidence.md)

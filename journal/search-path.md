@@ -163,7 +163,7 @@ its timeout. A batch has up to 64 queries and 2,000 hits, with equal options and
 ### Scans
 
 A node plans each search from a snapshot of its rollout record, policy, indexes and live rows, and checks its replicas' leases every time.
-It predicts a scan's time from k and the query's length, and runs it on the event loop if that is under 1 ms, and otherwise in a thread.
+It predicts a scan's time from k and the query's length, and runs it on the event loop if that is under 0.2 ms per query and [the loop is mostly idle](node-loop-time.md), and otherwise in a thread.
 A scan that exceeds [its stage's limit](scan-scheduling.md#stages-and-threads) restarts in a later stage; the last one stops it after twice the timeout.
 
 Threads are shared by weighted fair queueing: equally among sites, and for long and exact searches among a site's users. A cheaper scan overtakes another user's running
