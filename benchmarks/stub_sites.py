@@ -23,7 +23,7 @@ from tenbridge.cluster.ports import PortReservation
 from tenbridge.cluster.state import ClusterState, SiteAccess
 from tenbridge.config import Consortium, NodeConfig, Settings, load_config, split_address
 from tenbridge.encoder.loading import create_initial_model, load_encoder
-from tenbridge.errors import UnavailableError
+from tenbridge.errors import InvalidRequestError
 from tenbridge.protocol import policy, search, status
 from tenbridge.protocol.documents import Document
 from tenbridge.protocol.versions import ModelReference, RolloutRecord, Signed
@@ -222,7 +222,9 @@ class StubConnection(asyncio.Protocol):
         elif code in _CONSTANT_REPLIES:
             send_reply(_CONSTANT_REPLIES[code], resume_time)
         else:
-            send_reply(encode_error(UnavailableError(f"a stub lacks method_code={code}")), resume_time, ERROR)
+            send_reply(
+                encode_error(InvalidRequestError(f"a stub lacks method_code={code}")), resume_time, ERROR
+            )
 
 
 async def _serve_sites(directory: Path, site_indexes: range, model: SiteModel, barrier: Barrier) -> None:
