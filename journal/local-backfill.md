@@ -74,5 +74,5 @@ The worker starts the writeback of every 512 KB. The sync of the index every 2 s
 
 ## What remains
 
-- A segment has 77 bytes per row, and its builder sends it to both peers through the loops, in messages of 256 KB. The budget now applies at the source too, so two copies of 10M rows can take 61 s.
+- A segment has 77 bytes per row, and its builder sends it to both peers through the loops, in messages of 256 KB. Each end takes 2.3 to 2.6 ns per byte, so 0.6 ms per message, or 6% of its loop at the minimum rate. The budget now applies at the source too, so two copies of 10M rows can take 61 s.
 - A helper's task and its reply have up to 2.4 MB each, in one message. Without helpers, a build would take, by calculation, up to three times as long.
