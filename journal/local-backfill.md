@@ -64,6 +64,11 @@ The worker starts the writeback of every 512 KB. The sync of the index every 2 s
 - The worker uses half of the cores, and at most three. Idle priority does not cover shared caches or a virtual machine's host, and that effect was not measured.
 - Replicas no longer finish together. The first one builds the segment, and a later one ranks as a slow builder, so that it waits for the copy. It helps with the assignment only once it has all vectors.
 - A node that is not half done when a peer finishes copies the rest, as does one whose worker stalls or dies.
+- The weights reach a site's nodes up to 2 s apart, so in a build of a few seconds the last node copies anyway. A node without searches, such as one just restarted, asks its peers for their blocks, within their budgets.
+
+## Checks
+
+`python -m tests.faults run DIR --local-backfill --unprivileged` found no violation with two seeds, in 24 cutovers and 30 erasures. A site with two nodes, and then one, of 0.2.0 migrated under searches with correct scores.
 
 ## Suspects that were not guilty
 
