@@ -42,6 +42,17 @@ def test_query_waits_only_after_another_batch_and_not_beyond_its_share_of_the_ti
     asyncio.run(add_queries())
 
 
+def test_wait_below_the_timer_resolution_is_skipped():
+    async def add_queries():
+        recorder = Recorder(send_time_s=1_000)
+        for text in "ab":
+            recorder.add_query(text, timeout_ms=10)
+            await asyncio.sleep(0)
+        assert recorder.batches == [["a"], ["b"]]
+
+    asyncio.run(add_queries())
+
+
 def test_interval_follows_the_send_time_but_not_one_outlier():
     batcher = Recorder(send_time_s=0.002)._batcher
     expected_s = BASE_INTERVAL_S + SEND_TIME_FACTOR * 0.002
