@@ -14,6 +14,7 @@ The causes of fixed bugs are in [`bugs/`](bugs/README.md).
 - [Making migrations yield to searches](background-work.md)
 - [Backup and restore](backup-and-restore.md)
 - [The main number of the baseline](baseline-comparison.md)
+- [The batch interval, and one batch per bank](batch-interval.md)
 - [Benchmark driver](benchmark-driver.md)
 - [Builds and the scan's tail at 10M documents](full-size-nodes.md)
 - [A bulk load and other banks' searches](bulk-load-interference.md)
@@ -45,6 +46,7 @@ The causes of fixed bugs are in [`bugs/`](bugs/README.md).
 - [Exact numbers in range filters](filter-keys.md)
 - [The gateway's flat fan-out and batch interval](flat-fan-out.md)
 - [A frozen backbone under a federated head](frozen-backbone.md)
+- [What a batch costs a gateway, and what its search waits for](gateway-batch-cost.md)
 - [The gateway's cost per search](gateway-cost.md)
 - [Overload of a gateway's event loop](gateway-overload.md)
 - [One gateway address, several processes](gateway-processes.md)

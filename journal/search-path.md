@@ -155,7 +155,7 @@ During an overload, single searches are refused as soon as they are read, with t
 
 ### Batching
 
-A batch costs a message per site. So batches leave at least 4 ms plus 0.2 ms per site apart, or three times the wait for event loops and the encoder.
+A batch costs a message per site. So batches leave at least [one interval](batch-interval.md) apart, which follows the CPU time of sending, and the wait for event loops and the encoder.
 A query that arrives after that interval leaves at once, and none waits for more than 5% of
 its timeout. A batch has up to 64 queries and 2,000 hits, with equal options and similar deadlines. A query with a phrase,
 `group_by`, k above 250 or many identifiers has a batch of its own, so it can neither delay nor fail another.

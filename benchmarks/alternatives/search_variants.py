@@ -14,6 +14,7 @@ from collections import Counter
 
 from tenbridge import executor, service
 from tenbridge.audit import copying, log
+from tenbridge.clock import read_clock
 from tenbridge.fanout import routing
 from tenbridge.gateway.search import batching, document_fetch, engine, sites, turns
 from tenbridge.gateway.search.scatter import Scatter
@@ -73,6 +74,37 @@ def ignore_lag_of_slowest_sites() -> None:
         return max(lags_s[: outcome.record.required], default=0.0)
 
     engine.Outcome.measure_loop_lag = measure_loop_lag
+
+
+def group_early_replies(sleep_s: float = 0.003) -> None:
+    """The loop sleeps after a reply while no batch can end, so that one wake-up reads several replies.
+
+    That saves no CPU time, and delays every other request (journal/gateway-batch-cost.md).
+    """
+    send_requests, accept_reply = Scatter.send_requests, Scatter.accept_reply
+    earliest_end_times: dict[Scatter, float] = {}
+    is_scheduled = False
+
+    def sleep_if_idle() -> None:
+        nonlocal is_scheduled
+        is_scheduled = False
+        if read_clock() + sleep_s < min(earliest_end_times.values(), default=0.0):
+            time.sleep(sleep_s)
+
+    def record_scatter(scatter, *arguments):
+        result = send_requests(scatter, *arguments)
+        earliest_end_times[scatter] = scatter.start_time + scatter._context.routes.max_round_trip_s
+        result.add_done_callback(lambda _: earliest_end_times.pop(scatter))
+        return result
+
+    def schedule_sleep(scatter, *arguments) -> bool:
+        nonlocal is_scheduled
+        if not is_scheduled:
+            is_scheduled = True
+            asyncio.get_running_loop().call_soon(sleep_if_idle)
+        return accept_reply(scatter, *arguments)
+
+    Scatter.send_requests, Scatter.accept_reply = record_scatter, schedule_sleep
 
 
 def set_searches_per_turn(count: float) -> None:
