@@ -8,8 +8,8 @@ from collections.abc import Callable
 from types import SimpleNamespace
 from unittest import mock
 
+from benchmarks.alternatives.routing_simulation.machines import Process
 from benchmarks.faults import PAUSE_S
-from benchmarks.simulation.machines import Process
 from tenbridge.audit.log import GROUP_COMMIT_INTERVAL_S
 from tenbridge.config import Settings
 from tenbridge.executor import MAX_WAIT_FRACTION

@@ -1,0 +1,1 @@
+"""A seeded simulation of the product's routing, hedges and backups on machines that stall."""
