@@ -11,7 +11,7 @@ from benchmarks.http_client import ConnectionPool, Request
 from tenbridge.client.hedging import SearchHedger, ServerOrder
 
 # The SDK of release 0.2.0 asks for a hedge once, and ignores `took_ms`.
-_IS_CURRENT_SDK = hasattr(SearchHedger, "finish_hedge")
+_IS_CURRENT_SDK = hasattr(SearchHedger, "record_overhead")
 # The field follows the hits, which take much longer to decode.
 _TOOK_FIELD = b'"took_ms":'
 _NUMBER = re.compile(rb"[0-9.eE+-]+")
@@ -51,7 +51,7 @@ class HedgedClient:
     ) -> None:
         """`format_message` gets the index of a pool. `callback` gets every attempt, when it ends."""
         indexes, start_time = self._order.list_indexes(), time.monotonic()
-        open_count, has_result, is_hedged, timer = 0, False, False, None
+        open_count, has_result, timer = 0, False, None
 
         def send_attempt(index: int) -> None:
             nonlocal open_count
@@ -61,8 +61,8 @@ class HedgedClient:
             self._pools[index].send_request(Request(format_message(index), deadline, on_reply))
 
         def send_hedge() -> None:
-            nonlocal is_hedged, timer
-            if is_hedged := self._hedger.request_hedge(indexes[0]):
+            nonlocal timer
+            if self._hedger.request_hedge(indexes[0]):
                 send_attempt(indexes[1])
             elif _IS_CURRENT_SDK:
                 timer = asyncio.get_running_loop().call_later(delay_s, send_hedge)
@@ -75,8 +75,6 @@ class HedgedClient:
                 timer.cancel()
             if is_result := not has_result and (status == 200 or not open_count):
                 has_result = True
-                if is_hedged and _IS_CURRENT_SDK:
-                    self._hedger.finish_hedge()
                 if status == 200:
                     self._hedger.record_search(latency_s := time.monotonic() - start_time)
                     if _IS_CURRENT_SDK and index == indexes[0] and (took_s := read_took_s(body)) is not None:

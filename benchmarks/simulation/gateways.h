@@ -3,9 +3,9 @@
 #include "nodes.h"
 
 struct Client {
-    Process *process; int site, preferred = 0, tokens = 100, open_hedge_count = 0;
+    Process *process; int site, preferred = 0, tokens = 100;
     bool is_silent[2] = {}, is_replaced[2] = {};
-    double median_s = INFINITY;
+    double median_s = INFINITY, next_hedge_time = 0;
     std::deque<double> latencies_s, overheads_s;
     void leave_gateway(int index) { if (index == preferred && !is_silent[1 - index]) preferred = 1 - index; }
     void record_overhead(int index, double overhead_s) {
@@ -28,7 +28,7 @@ void receive_response(Query *query) {
     search->batching_s = batch->dispatch_time - query->arrival_time, search->queue_delay_s = batch->queue_delay_s;
     search->last_site = batch->last_site, search->attempt_count = batch->attempt_count;
     std::copy_n(batch->site_times_s, 3, search->site_times_s);
-    client->is_silent[index] = client->is_replaced[index] = false, client->open_hedge_count -= search->is_hedged;
+    client->is_silent[index] = client->is_replaced[index] = false;
     if (index == search->first_gateway) client->record_overhead(index, search->http_s);
     else client->is_silent[1 - index] = client->is_replaced[1 - index] = true, client->preferred = index;
     client->latencies_s.push_back(search->latency_s), client->tokens = min<int>(client->tokens + 1, 10 * options.client_saved_hedges);
@@ -116,10 +116,10 @@ void schedule_client_hedge(Search *search, double delay_s) {
             int index = search->first_gateway;
             if (search->has_result) return;
             client->is_silent[index] = true, client->leave_gateway(index);
-            bool is_undecided = options.client_shares_hedges && client->open_hedge_count && !client->is_replaced[index];
+            bool is_undecided = options.client_shares_hedges && now < client->next_hedge_time && !client->is_replaced[index];
             if (is_undecided || client->tokens < 10)
                 return options.client_shares_hedges ? schedule_client_hedge(search, delay_s) : void();
-            client->tokens -= 10, client->open_hedge_count++, search->is_hedged = true;
+            client->tokens -= 10, client->next_hedge_time = now + delay_s, search->is_hedged = true;
             count_event(0, CLIENT_HEDGES), send_query(search, 1 - index);
         });
     });

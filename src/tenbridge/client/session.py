@@ -294,17 +294,8 @@ class Session:
         self, attempts: list[Operation[AttemptResult]], first_index: int
     ) -> Operation[dict[int, AttemptResult]]:
         hedger, start_time = self._hedger.get_value(), time.monotonic()
-        is_hedged = False
-
-        def request_hedge() -> bool:
-            nonlocal is_hedged
-            return (is_hedged := hedger.request_hedge(first_index))
-
-        try:
-            results: dict[int, AttemptResult] = yield Hedge(attempts, hedger.compute_delay(), request_hedge)
-        finally:
-            if is_hedged:
-                hedger.finish_hedge()
+        request_hedge = partial(hedger.request_hedge, first_index)
+        results: dict[int, AttemptResult] = yield Hedge(attempts, hedger.compute_delay(), request_hedge)
         latency_s = time.monotonic() - start_time
         if not all(isinstance(result, TenbridgeError) for result in results.values()):
             hedger.record_search(latency_s)
