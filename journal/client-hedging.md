@@ -22,6 +22,8 @@ Not built:
 
 ## The rule
 
+This was the rule of 0.2.0. [The present one](bounded-amplification.md#the-sdk) hedges later, and less.
+
 With several URLs, `search` is *hedged*: if a gateway takes longer than 95% of the client's last 100 searches, and 1.5 times their median
 (at least 25 ms; 0.5 s for the first search), the next gateway of the client's own random cycle is asked too, and the first answer is returned. Later searches go to that gateway,
 unless it has been silent since it was late itself; other calls follow once it has answered.

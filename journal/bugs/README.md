@@ -138,6 +138,7 @@ One file per bug, with its cause, fix and test.
 - [A CSV export put apostrophes into ordinary text](export-alters-cell-text.md)
 - [Reads beyond the limit failed other users' searches (partly open)](extra-reads-refuse-other-users.md)
 - [Extraction dropped or joined whatever it did not know](extraction-drops-unknown-content.md)
+- [One failed hedge kept the SDK from hedging its other searches](failed-hedge-blocks-other-hedges.md)
 - [A failed round or rollback took effect at a later takeover](failed-operation-takes-effect.md)
 - [A short memory shortage stopped a site's phrase searches](failed-thread-start-stops-scans.md)
 - [Responses below 16 MiB got `limit_exceeded`](false-size-errors.md)
