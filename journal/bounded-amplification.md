@@ -6,7 +6,7 @@
 Two nodes of some replica set are paused together 1.7% of the time. The third then queues, every search waits for it, and each of 86 gateway processes and 120 clients hedges by itself. Their hedges keep the site queueing after the pauses.
 
 **The limit.** A pause makes the requests that are on their way to that node useless: those of one round trip and one hedge delay, about 40 ms. Only these need a hedge, and no search needs a second gateway.
-Pauses of 1% therefore call for well under 1% of site hedges. Delayed scans and stolen time raise that to the 2.5% of light load. Release 0.2.0 sent 31% to 40% over whole runs of the benchmark below, and 10% more searches.
+Pauses of 1% therefore call for well under 1% of site hedges. Delayed scans and stolen time raise that to the 2.5% of light load. c35c0dfc, with the rules of 0.2.0, sent 31% to 40% over whole runs of the benchmark below, and 10% more searches.
 
 ## Two tools
 
@@ -16,7 +16,7 @@ Pauses of 1% therefore call for well under 1% of site hedges. Delayed scans and 
 python -m benchmarks.site_collapse --sites 10 --banks 6 --node-cores 1 --competitors 6 --stub-processes 1 --clients 1 --documents 5000 --rates 600
 ```
 
-Busy processes on the nodes' core keep one node from carrying the site. With up to three of them, 0.2.0 had a p99 of 69 to 252 ms and no miss; five gave 788 ms and 0.75% misses.
+Busy processes on the nodes' core keep one node from carrying the site. With up to three of them, c35c0dfc had a p99 of 69 to 252 ms and no miss; five gave 788 ms and 0.75% misses.
 **No run on 32 cores gave a figure.** One attempt waited for the gateways' metrics, and in another every search failed, probably because six stub processes cannot answer for 39 sites. The defaults, with a stub process per site, have not run.
 
 **`benchmarks.simulation`** is new: a port of the rules to C++, with bursts, clients, gateway CPU and the real layout. Its CPU costs and stolen intervals were fitted to the first runs of 0.2.0. Eight seeds of 15 s, p50 / p99 in ms:
@@ -65,7 +65,7 @@ So hedges gain nothing at light load, where leaving a gateway with stolen time d
 
 It refused the requests beyond 128 in one turn, which take it about 30 ms. Shorter turns now save up a limit of 512; a standing queue [still gets 128](search-path.md#a-site-collapsed-after-losing-a-node).
 **No run shows a gain beyond noise.** It was adopted on an argument: with one node dead, the refusals of the busy survivor fail over to the paused one, which then refuses them too.
-The benchmark's rates seldom reach 128. With `--kill-node --competitors 3`, p99 was 227, 364 and 293 ms with the old limit, and 258 and 316 with the new one. A third run of the new one missed 1.15%, while its nodes needed 1.5 times the CPU time. 0.2.0 had 638 ms and 0.07%.
+The benchmark's rates seldom reach 128. With `--kill-node --competitors 3`, p99 was 227, 364 and 293 ms with the old limit, and 258 and 316 with the new one. A third run of the new one missed 1.15%, while its nodes needed 1.5 times the CPU time. c35c0dfc had 638 ms and 0.07%.
 
 ## Each change by itself
 
@@ -97,7 +97,7 @@ On real processes, alternated, with three pauses per run:
 | b4aa63d3 with the small budget of site hedges, afterwards | 395, 226, 158 | 0 | 11 to 15 | 0.3 to 0.8 |
 
 **The two tools disagree on the order.** With twelve gateways and six clients, the SDK's hedges matter most, the site rule alone gains little, and the fixed budgets are best.
-Those were not adopted. Their sum grows with the number of gateways, the site budget adds nothing to the adopted rules in either tool (162 instead of 155 ms simulated), and the fixed 250 ms raises the simulated p99 at 300 queries/s from 86 to 95 ms.
+Those were not adopted. Their sum grows with the number of gateways, the site budget adds nothing to the adopted rules in either tool (162 instead of 155 ms simulated), and a client that waits 250 ms seldom leaves a gateway with stolen time, which is worth 6 ms of the simulated p99 at light load.
 
 ## What did not pay
 
@@ -109,7 +109,7 @@ Simulated on top of the adopted rules or an earlier form of them, so compare wit
 | Routing counts a node's excess round trip | 88 becomes 89 | 155 becomes 162 | It gained 2 ms on the first eight seeds |
 | No backup after two slow replies | 88 becomes 89 | 155 becomes 153 | |
 | No backups | Not run | A quarter of the searches over 100 ms instead of a fifth; 8% less CPU time | So they pay at the peak too. Only at the farthest sites: 83 / 177 becomes 85 / 186. |
-| Hedges after 1.5 service times instead of 2 | 89 becomes 88 | One seed collapsed to 447 ms | |
+| Hedges after 1.5 service times instead of 2 | 89 becomes 88 | One seed collapsed to 447 ms | At the peak, tried only together with the excess round trip, fewer backups, and a reported lag instead of two replies |
 | A slow reply counts twice as much | 93 becomes 105 | 174 becomes 164 | |
 | A node with a lag of 10 ms drops hedges; or a busy one holds them while the first node is alive | Not run | 237 becomes 192; or 202 | One seed decides most of it, and other rules reached as much. They need a new field, and the message has been paid for. |
 | No hedge to a node that is silent itself | Not run | Alone: 0.23% misses | Nothing beside the adopted rule. A cancelled call leaves a node silent, so an idle gateway would stop hedging. |
