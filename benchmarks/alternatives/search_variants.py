@@ -63,6 +63,7 @@ def set_backup_round_trip(round_trip_s: float = math.inf) -> None:
 
 def set_batch_interval(interval_s: float, queue_delay_factor: float = batching.QUEUE_DELAY_FACTOR) -> None:
     batching.BASE_INTERVAL_S, batching.SEND_TIME_FACTOR = interval_s, 0
+    batching.SUSTAINED_SEND_TIME_FACTOR = 0
     batching.QUEUE_DELAY_FACTOR = queue_delay_factor
 
 

@@ -71,6 +71,7 @@ void finish_batch(Fanout *fanout) {
 
 void flush_queries(Process *gateway) {
     gateway->is_flush_scheduled = false, gateway->last_flush_time = now;
+    gateway->sustained_time = max(gateway->sustained_time, now) + options.sustained_interval_ms * MS;
     for (size_t position = 0; position < gateway->queries.size();) {
         Batch *batch = batch_ring.allocate_items();
         batch->site = gateway->site, batch->dispatch_time = now;
@@ -102,7 +103,8 @@ void send_query(Search *search, int gateway_index) {
             if (gateway->is_flush_scheduled) return;
             gateway->is_flush_scheduled = true;
             double interval_s = max(options.interval_ms * MS, (options.interval_follows_backlog ? 5 : 3) * gateway->queue_delay_s);
-            double delay_s = min(gateway->last_flush_time + interval_s - now, 0.0475);
+            double burst_end_time = gateway->sustained_time - 2 * options.sustained_interval_ms * MS;
+            double delay_s = min(max(gateway->last_flush_time + interval_s, burst_end_time) - now, 0.0475);
             schedule_call(delay_s > 0 ? round_timer(delay_s) : now, [gateway] { call_soon(gateway, 30 * US, [gateway] { flush_queries(gateway); }); });
         });
     }});

@@ -65,7 +65,7 @@ struct Process {
     double scan_s = 0, unit_cost_s = 0, virtual_time = 0, backlog_start = 0, finish_tags[SITE_COUNT] = {};
     // A gateway.
     vector<Query *> queries;
-    double last_flush_time = 0, sample_time = 0, queue_delay_s = 0;
+    double last_flush_time = 0, sustained_time = 0, sample_time = 0, queue_delay_s = 0;
     bool is_flush_scheduled = false;
 };
 

@@ -27,7 +27,7 @@ using std::max, std::min, std::vector;
     /* The product's rules. __main__.py has the values of release 0.2.0. */                                     \
     X(client_hedges, 1) X(client_saved_hedges, 100) X(client_min_delay_ms, 25) X(client_quantile_factor, 2)     \
     X(client_shares_hedges, 1) X(client_overhead_fraction, 1 / 3.0)                                             \
-    X(interval_ms, 13) X(interval_follows_backlog, 1) X(max_batch_queries, 128)                                 \
+    X(interval_ms, 13) X(sustained_interval_ms, 28) X(interval_follows_backlog, 1) X(max_batch_queries, 128)    \
     X(site_hedges, 2) X(site_saved_hedges, 128) X(site_hedge_ratio, 0.25) X(site_delay_ms, 6)                   \
     X(shard_hedges, 2) X(shard_saved_hedges, 128) X(shard_hedge_ratio, 0.25) X(fair_queueing, 1)                \
     X(hedge_factor, 2) X(backlog_reply_count, 2) X(has_failover_budget, 1)                                      \

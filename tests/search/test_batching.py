@@ -5,10 +5,12 @@ import pytest
 from tenbridge.clock import read_clock
 from tenbridge.gateway.search.batching import (
     BASE_INTERVAL_S,
+    BURST_BATCH_COUNT,
     MAX_BATCH_HITS,
     MAX_QUEUE_INTERVAL_S,
     QUEUE_DELAY_WINDOW_S,
     SEND_TIME_FACTOR,
+    SUSTAINED_SEND_TIME_FACTOR,
     Batcher,
 )
 from tenbridge.gateway.search.queries import Query
@@ -59,6 +61,36 @@ def test_interval_follows_the_send_time_but_not_one_outlier():
     assert batcher.compute_interval() == pytest.approx(expected_s)
     batcher.record_send_time(1.0)
     assert batcher.compute_interval() < 1.1 * expected_s
+
+
+def flush_when_due(batcher, now, count):
+    gaps = []
+    for _ in range(count):
+        batcher.record_flush(now)
+        gaps.append(batcher.compute_next_time() - now)
+        now += gaps[-1]
+    return now, gaps
+
+
+@pytest.mark.parametrize("send_time_s", [0.001, 0.002, 0.01])
+def test_only_a_burst_of_batches_has_the_short_interval(send_time_s):
+    batcher, now = Recorder(send_time_s)._batcher, 0.0
+    for _ in range(2):
+        now, gaps = flush_when_due(batcher, now + 1, 50)
+        assert gaps[: BURST_BATCH_COUNT - 1] == pytest.approx([batcher.compute_interval()] * 2)
+        assert gaps[10:] == pytest.approx([SUSTAINED_SEND_TIME_FACTOR * send_time_s] * 40)
+
+
+def test_cheap_batches_keep_the_short_interval():
+    batcher = Recorder(send_time_s=0.0002)._batcher
+    assert flush_when_due(batcher, 0.0, 50)[1] == pytest.approx([batcher.compute_interval()] * 50)
+
+
+def test_forced_batches_delay_the_next_one_by_one_interval_at_most():
+    batcher = Recorder(send_time_s=0.002)._batcher
+    for _ in range(1_000):
+        batcher.record_flush(0.0)
+    assert batcher.compute_next_time() == pytest.approx(SUSTAINED_SEND_TIME_FACTOR * 0.002)
 
 
 def test_one_pause_does_not_lengthen_the_interval():
