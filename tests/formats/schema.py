@@ -15,6 +15,7 @@ from msgspec import inspect
 
 import tenbridge
 from tenbridge.config import Consortium
+from tenbridge.limits import MAX_FRAME_BYTES
 from tenbridge.protocol.api import SearchRequest
 from tenbridge.protocol.documents import compute_shard, hash_document_id
 from tenbridge.protocol.feature_levels import (
@@ -199,6 +200,7 @@ def create_schema():
     schema.lines[FIRST_LEVEL] |= {f"frame header={frames.HEADER.format}", f"shard format={FORMAT_VERSION}"}
     # An unknown kind of frame closes the connection, so these constants cannot change at any level.
     constants = {name: value for name, value in vars(frames).items() if type(value) is int}
+    constants["MAX_FRAME_BYTES"] = MAX_FRAME_BYTES
     schema.lines[FIRST_LEVEL] |= {f"frame {k}={v}" for k, v in constants.items() if not k.endswith("_LEVEL")}
     schema.lines[FIRST_LEVEL] |= list_example_lines()
     return schema

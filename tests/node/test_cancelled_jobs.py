@@ -42,7 +42,7 @@ def test_build_without_its_files_fails_only_if_its_index_is_still_open(tmp_path,
     sharing = Mock(announce_build=lambda sha256: contextlib.nullcontext())
     sampler = Mock(collect_calibration_samples=AsyncMock(return_value=([], [])))
 
-    async def fetch_model(sha256):
+    async def fetch_model(sha256, max_age_s):
         if is_retired:
             indexes.clear()
         return tmp_path / "model"
