@@ -51,8 +51,8 @@ class BackgroundBudget:
         self._refill_bucket(read_clock())
         return self.bytes_per_s < math.inf
 
-    def create_pacer(self, timeout_s: float) -> "TaskPacer":
-        return TaskPacer(self, timeout_s)
+    def create_pacer(self, timeout_s: float, min_bytes_per_s: float = 0.0) -> "TaskPacer":
+        return TaskPacer(self, timeout_s, min_bytes_per_s)
 
     async def acquire_bytes(self, byte_count: int, deadline: float) -> None:
         """Return once all earlier requests are granted, or at `deadline`."""
@@ -91,10 +91,11 @@ class BackgroundBudget:
 
 
 class TaskPacer:
-    """Paces one kind of task by the budget, but never below the rate that its `timeout_s` requires."""
+    """Paces one kind of task by the budget, but never below `min_bytes_per_s` or what `timeout_s` needs."""
 
-    def __init__(self, budget: BackgroundBudget, timeout_s: float) -> None:
+    def __init__(self, budget: BackgroundBudget, timeout_s: float, min_bytes_per_s: float = 0.0) -> None:
         self._budget = budget
+        self._min_bytes_per_s = min_bytes_per_s
         self._max_duration_s = MAX_TIMEOUT_SHARE * timeout_s
         self._lock = asyncio.Lock()
         self._next_deadline = 0.0
@@ -103,4 +104,7 @@ class TaskPacer:
         """Wait for the turn of a step that moves `byte_count` bytes, and is `task_share` of its task."""
         async with self._lock:
             await self._budget.acquire_bytes(byte_count, self._next_deadline)
-            self._next_deadline = read_clock() + task_share * self._max_duration_s
+            max_wait_s = task_share * self._max_duration_s
+            if self._min_bytes_per_s:
+                max_wait_s = min(max_wait_s, byte_count / self._min_bytes_per_s)
+            self._next_deadline = read_clock() + max_wait_s

@@ -2,10 +2,12 @@
 
 import asyncio
 import hashlib
+import math
 from unittest.mock import AsyncMock, Mock
 
 import pytest
 
+from tenbridge.background_budget import MIN_BYTES_PER_S
 from tenbridge.config import Settings
 from tenbridge.encoder.hashed import create_hashed_encoder
 from tenbridge.errors import CorruptionError
@@ -15,6 +17,7 @@ from tenbridge.node.state.models import MAX_LOAD_DELAY_S, NodeModels
 from tenbridge.node.state.versions import VersionSlots
 from tenbridge.protocol.method import Identity
 from tenbridge.protocol.versions import ModelChunk, ReadModelRequest
+from tests.node.test_background_budget import SimulatedNode
 
 CONTENT = create_hashed_encoder(2048).serialize()
 DIGEST = hashlib.sha256(CONTENT).hexdigest()
@@ -79,3 +82,27 @@ def test_weights_damaged_since_their_verification_are_replaced_at_the_failed_loa
 
     asyncio.run(load_twice())
     assert DIGEST in slots.encoders
+
+
+@pytest.mark.parametrize("gateway_count", [0, 1, 3])
+def test_backlog_of_puts_does_not_delay_a_download(tmp_path, monkeypatch, gateway_count):
+    """With `gateway_count=0` the node itself downloads. The clock is simulated."""
+    node = SimulatedNode(monkeypatch)
+    node.start_searches(0.9)
+    models = create_models(tmp_path, node.budget)
+    models.building_digest = DIGEST
+
+    async def download_to_gateway():
+        for offset in range(0, len(CONTENT), TRANSFER_CHUNK_BYTES):
+            await models._handle_read(Identity("a", "gateway", "a-0"), ReadModelRequest(DIGEST, offset))
+
+    async def measure_download():
+        await node.budget.acquire_bytes(round(60 * MIN_BYTES_PER_S), math.inf)
+        start_time = node.now
+        if not gateway_count:
+            models.store.get_path(DIGEST).unlink()
+            await models.fetch(DIGEST)
+        await asyncio.gather(*(download_to_gateway() for _ in range(gateway_count)))
+        return node.now - start_time
+
+    assert 0 < asyncio.run(measure_download()) <= max(gateway_count, 1) * len(CONTENT) / MIN_BYTES_PER_S

@@ -6,7 +6,7 @@ import random
 from collections.abc import Sequence
 from pathlib import Path
 
-from tenbridge.background_budget import BackgroundBudget
+from tenbridge.background_budget import MIN_BYTES_PER_S, BackgroundBudget
 from tenbridge.config import Consortium
 from tenbridge.errors import NotFoundError
 from tenbridge.protocol.method import Empty, Identity
@@ -51,8 +51,10 @@ class NodeModels:
         self.building_digest: str | None = None
         self._network = network
         self._budget = budget
-        self._gateway_pacer = budget.create_pacer(timeout_s) if budget else None
-        self.store = ModelStore(directory, budget.create_pacer(timeout_s) if budget else None)
+        # A download has one chunk in flight, which would otherwise wait behind each bulk put.
+        self._gateway_pacer = budget.create_pacer(timeout_s, MIN_BYTES_PER_S) if budget else None
+        pacer = budget.create_pacer(timeout_s, MIN_BYTES_PER_S) if budget else None
+        self.store = ModelStore(directory, pacer)
         self._site = network.get_site(network.identity.site)
         self._coordinator_sources: list[ModelSource] = [
             (network.get_peer(entry.name), READ_COORDINATOR_MODEL) for entry in consortium.coordinators
