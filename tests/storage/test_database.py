@@ -1,7 +1,10 @@
+import shutil
+
 import pytest
 
+from tenbridge.errors import UnavailableError
 from tenbridge.storage.database import open_database, translate_errors
-from tenbridge.storage.document_store import DocumentStore, scan_row_ids
+from tenbridge.storage.document_store import DocumentStore, scan_flushed_records, scan_row_ids
 from tenbridge.storage.row_table import RowTable
 from tenbridge.storage.shard_state import ShardState
 
@@ -37,6 +40,30 @@ def test_database_that_cannot_be_opened_is_not_scanned_as_empty(tmp_path):
     path.mkdir()
     with pytest.raises(OSError):
         list(scan_row_ids(tmp_path))
+
+
+def test_foreign_reader_writes_nothing_into_the_database(tmp_path):
+    directory = tmp_path / "0"
+    store = DocumentStore(directory)
+    for index in (1, 2):
+        store.put_documents([b"id-%d" % index], [b"record-%d" % index])
+        store.commit(index, 1)
+        store.flush()
+    del store
+    (directory / "rocksdict-config.json").unlink()
+
+    def list_modification_times():
+        return {path: path.stat().st_mtime_ns for path in [directory, *directory.iterdir()]}
+
+    expected_times = list_modification_times()
+    records = scan_flushed_records(directory, 0, 2)
+    assert next(records) == (0, b"record-1")
+    assert list_modification_times() == expected_times
+    shutil.rmtree(directory)
+    assert list(records) == [(1, b"record-2")]
+    with pytest.raises(UnavailableError):
+        list(scan_flushed_records(directory, 0, 2))
+    assert not directory.exists()
 
 
 def test_snapshot_is_installed_with_the_rows_that_were_read_in_advance(tmp_path, monkeypatch):

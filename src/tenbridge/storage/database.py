@@ -8,6 +8,7 @@ from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
 from functools import cache
 from pathlib import Path
+from tempfile import TemporaryDirectory
 from typing import TypeVar
 
 from rocksdict import (
@@ -32,6 +33,7 @@ WRITE_BUFFER_BYTES = 32 * 1024 * 1024
 SCAN_SLICE_S = 0.0003
 
 _FOREIGN_OPEN_ATTEMPTS = 4
+_FLUSHED_FILE_REGEX = r"CURRENT|MANIFEST-\d+|\d+\.sst"
 _CORRUPTION_MARKER = "CORRUPT"
 _QUARANTINE_REGEX = r"corrupt-\d+"
 
@@ -114,15 +116,17 @@ def open_foreign_database(directory: Path) -> Rdict:
     """Open the flushed state of a database that another process writes, and keep its files open.
 
     That process can remove a file at any time, so a failure is repeated and does not indicate corruption.
+    Even a read-only open creates its directory and writes a file there, so it gets a directory of links.
     """
-    message = "it does not exist"
+    message = ""
     for _ in range(_FOREIGN_OPEN_ATTEMPTS):
-        # rocksdict would create the directory.
-        if directory.is_dir():
-            try:
-                return open_database(directory, read_only=True)
-            except Exception as error:
-                message = str(error)
+        try:
+            with TemporaryDirectory(prefix="tenbridge-") as link_directory:
+                for path in list_matching_paths(directory.absolute(), _FLUSHED_FILE_REGEX):
+                    os.symlink(path, f"{link_directory}/{path.name}")
+                return open_database(Path(link_directory), read_only=True)
+        except Exception as error:
+            message = str(error)
     raise UnavailableError(f"could not open database {directory}: {message}")
 
 
