@@ -73,3 +73,14 @@ Three nodes on one core each, of a busy machine:
 
 The second column includes other changes of the same day. A bulk load on nodes with spare cores will lose more than these 10%, because the old budget could rise further there. That was not measured.
 The backfill's loop time per row stayed the same, so [it left the loop](local-backfill.md).
+
+**The bounds of the noise tests.** The first controller had to keep 25 to 50 MB/s of an unpaced 100 under noise in the queueing delay, which is no longer an input. In the tests the searches now take 5% of the loop,
+and a byte 5 ns, so 30 MB/s is the intended rate. Five seeds each:
+
+| Noise | Rate, MB/s | The test's bound |
+|---|---|---|
+| Uneven searches, and a stall of 0.2 s in one of 1,000 | 28.1 to 30.0 | 27 |
+| A mean cost that changes every second | 29.7 to 31.0 | 25 |
+| A stall in one of 100, which is a tenth of the time | 21.3 to 22.5 | 20 |
+
+The first controller kept over 40 MB/s in the last case. The new one counts a wait for a core as busy time, so on such a machine it leaves the searches more.

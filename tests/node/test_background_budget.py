@@ -80,7 +80,23 @@ def test_task_takes_what_searches_leave_of_the_loop_share(node, search_share, se
 def test_uneven_searches_and_pauses_do_not_throttle_a_build(node, seed):
     generator = random.Random(seed)
     node.draw_search_time = lambda: generator.expovariate(1_000) + 0.2 * (generator.random() < 0.001)
-    assert node.measure_task_rate(4e9) > 0.7 * (MAX_LOOP_SHARE - 0.05) / 5e-9
+    assert node.measure_task_rate(4e9) > 0.9 * (MAX_LOOP_SHARE - 0.05) / 5e-9
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_frequent_pauses_do_not_hold_a_build_at_the_minimum_rate(node, seed):
+    generator = random.Random(seed)
+    node.draw_search_time = lambda: generator.expovariate(1_000) + 0.2 * (generator.random() < 0.01)
+    # The searches take 5% of the time, and the pauses 10%, but a pause lowers the rate only briefly.
+    assert node.measure_task_rate(4e9) > 0.2 * UNPACED_BYTES_PER_S
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_noise_that_varies_from_second_to_second_does_not_throttle_a_build(node, seed):
+    generator = random.Random(seed)
+    mean_times = [generator.uniform(0.0002, 0.0018) for _ in range(10_000)]
+    node.draw_search_time = lambda: generator.expovariate(1 / mean_times[int(node.now)])
+    assert node.measure_task_rate(4e9) > 0.25 * UNPACED_BYTES_PER_S
 
 
 def test_task_keeps_the_minimum_rate_beside_searches_that_fill_the_loop(node):
