@@ -270,6 +270,7 @@ One file per bug, with its cause, fix and test.
 - [Provisioning again overwrote the CA key, dropped revocations and revived removed tokens](provisioning-again-discards-secrets.md)
 - [Provisioning restored a removed token, certificate or authority](provisioning-restores-removed-trust.md)
 - [A put before a site's second restore misses the backup's private flag](put-before-second-restore-stays-shared.md)
+- [Bulk puts delayed model downloads](puts-delay-model-downloads.md)
 - [A query's identifier absorbed adjacent words](query-identifier-absorbs-neighbours.md)
 - [Routes ignored the query string](query-parameters-ignored.md)
 - [A resumed node refused a compliant member, and a restarted one doubled its quota](quota-reports-are-increments.md)
@@ -371,6 +372,7 @@ One file per bug, with its cause, fix and test.
 - [A site closed after an upgrade, a downgrade and another upgrade](second-upgrade-changes-site-id.md)
 - [An upgrade after a downgrade closes an intact site](second-upgrade-closes-site.md)
 - [A second upgrade discarded an intact SQLite registry](second-upgrade-discards-registry.md)
+- [A test of segment sharing depended on the previous test's searches](segment-test-depends-on-earlier-searches.md)
 - [A paused or cut-off gateway sent term hashes after `send_terms` was turned off](send-terms-copy-never-expires.md)
 - [A shard that was lost during the upgrade did not close the site](shard-loss-at-upgrade.md)
 - [A short amount exceeded the read limit](short-amount-exceeds-read-limit.md)
@@ -437,6 +439,7 @@ One file per bug, with its cause, fix and test.
 - [Watches and webhooks stopped unnoticed](watch-stops-unnoticed.md)
 - [A withdrawn approval read as declined](withdrawn-approval-reads-declined.md)
 - [A workbook's flag or id was misread, so a row was shared or lost](workbook-flags-and-ids-are-misread.md)
+- [The worker wrote into a live database](worker-writes-into-live-database.md)
 - [A write succeeded after its own audit record had failed](write-follows-failed-audit-record.md)
 - [Writes before a restore shared a private document and revived a case](writes-before-restore.md)
 - [Upgraded data refuses its true shard count after one wrong start](wrong-shard-count-is-recorded.md)

@@ -5,6 +5,7 @@ import pytest
 from tenbridge.node.builds.segment_sharing import MIN_SHARED_ROWS
 from tests.process.support import (
     Gateway,
+    apply_patches,
     create_cluster,
     create_texts,
     get_data_directory,
@@ -19,7 +20,11 @@ TEXTS = create_texts("case", MIN_SHARED_ROWS + 1_000)
 
 @pytest.fixture(scope="module")
 def module_cluster(tmp_path_factory):
-    with create_cluster(tmp_path_factory.mktemp("cluster"), sites=1) as cluster:
+    """One test's searches would cause a local backfill in the next, after which the fastest node builds."""
+    with (
+        apply_patches("share_backfills"),
+        create_cluster(tmp_path_factory.mktemp("cluster"), sites=1) as cluster,
+    ):
         cluster.wait_until_healthy()
         put_texts(cluster, TEXTS)
         yield cluster

@@ -35,6 +35,14 @@ def embed_locally():
         local_backfill.JOB_ROWS = 100
 
 
+def share_backfills():
+    """No node embeds a new version itself, however recently it has served searches."""
+    if "tenbridge.node" in sys.orig_argv:
+        from tenbridge.node.builds import local_backfill
+
+        local_backfill.MIN_SEARCH_RATE = float("inf")
+
+
 def hold_vector_writes():
     """A worker writes no vectors while its node has a file `hold-vectors`, and creates `vectors-held`."""
     if "tenbridge.node.worker.main" in sys.orig_argv:
