@@ -155,3 +155,35 @@ The filter applies from seven sites on, so six sites should show no loss if it w
 
 The guess was at best incomplete: the loss exceeds the allowed 0.005 without the filter too. Recall@10 against exact search was at least 0.9993 in every run, so the scan's pruning is not the cause; the model or its score is.
 Long queries and identifiers lost nothing here. [Omitted terms](omitted-terms.md) and the changes to training remain as candidates.
+
+## 6b2f8cc8 against release 0.2.0
+
+Each profile had a fresh 32-core AMD EPYC virtual machine (family 25) with CPython 3.11.7, and seed 6029, which nothing had been tuned on. [one-machine.md](../docs/performance/one-machine.md) has the commands.
+Both commits ran under the driver of 6b2f8cc8, so **0.2.0 also had the newer client's hedges.** Each run restarted its cluster, which then idled for 10 or 15 s. No run broke a promise. [small-sites.md](small-sites.md) has the profiles.
+
+`distant` with 1M documents at 1,000 queries/s, in the order of the runs:
+
+| Commit | Window, s | p50 / p99, ms | While the sites embed | p99 around the cutover | Misses | CPU ms per query (nodes, gateways, workers) | Round; build, s | Recall@10 | Put p50 / p99 | Driver's lag, p99 | Stolen cores |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 4a4d75ae | 118 | 65 / 461 | 160 / 1,059 for 6 s | 256 | 0 of 118,189 | 21.3 (14.4, 4.5, 2.5) | 54; 58 | 0.9998 | 35 / 410 | 60 | 1.5 |
+| 6b2f8cc8 | 101 | 56 / **247** | 88 / 530 for 11 s | 146 | 0 of 100,685 | 21.3 (13.8, 4.2, 3.4) | 37; 58 | 0.9998 | 22 / 244 | 17 | 0.8 |
+| 4a4d75ae | 100 | 57 / 526 | 221 / 1,214 for 6 s | 157 | 1 of 99,865 | 21.8 (14.4, 4.5, 2.9) | 44; 49 | 0.9992 | 27 / 420 | 81 | 0.4 |
+| 6b2f8cc8 | 88 | 49 / 158 | 70 / 207 for 10 s | 134 | 0 of 88,361 | 21.4 (13.5, 4.1, 3.7) | 33; 49 | 0.9992 | 16 / 189 | 8 | 0 |
+| 4a4d75ae | 84 | 49 / 408 | 170 / 825 for 4 s | 205 | 0 of 84,536 | 21.8 (14.0, 4.5, 3.3) | 39; 39 | 0.9997 | 19 / 350 | 52 | 0 |
+| 6b2f8cc8 | 88 | 46 / 193 | 78 / 334 for 8 s | 112 | 0 of 88,479 | 20.9 (13.1, 4.0, 3.7) | 31; 51 | 0.9997 | 14 / 209 | 8 | 0 |
+
+**The required p99 of 200 ms held in two of the three runs,** and in none while the sites embedded. The CPU time per query is the same, so the mean load is still 23 to 24 of 32 cores, and a burst still saturates the machine.
+While they embed, 30 workers take 7 to 10 cores at idle priority. We suspect that they slow the searches through shared caches and sibling threads, but did not isolate that.
+
+`machine` with 2M documents at 1,000 queries/s. No run reached a cutover within its timeout of 90 s.
+
+| Commit | Window, s | Misses | Unanswered; 429; other 503 and partial | Unacknowledged writes | Commit, s | CPU ms per offered query | Recall@10 | Stolen cores |
+|---|---|---|---|---|---|---|---|---|
+| 4a4d75ae | 90 | 59.5% | 52,064; 1,157; 98 | At most 0.1% | None | 26.4 | 0.9995 | 2.1 |
+| 6b2f8cc8 | 90 | 63.9% | 35,649; 16,744; 5,001 | At most 0.1% | None | 25.6 | 1.0000 | 1.8 |
+| 4a4d75ae | 91 | 54.7% | 44,934; 4,287; 668 | At most 0.1% | 87 | 26.6 | 0.9995 | 1.1 |
+| 6b2f8cc8 | 126 | 74.9% | 55,264; 19,250; 20,135 | 9.2% | 64 | 28.7 | 0.9997 | 0 |
+| 4a4d75ae | 90 | 41.1% | 17,611; 18,138; 1,374 | At most 0.1% | 75 | 28.5 | 0.9995 | 0 |
+| 6b2f8cc8 | 135 | 68.6% | 49,854; 26,677; 16,742 | 4.5% | 73 | 28.6 | 0.9997 | 0 |
+
+**The newer commit is worse on a machine that it saturates.** Two of its windows lasted longer, because the driver's own requests were delayed, so they also hold more of the build.
