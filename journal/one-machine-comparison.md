@@ -187,3 +187,9 @@ While they embed, 30 workers take 7 to 10 cores at idle priority. We suspect tha
 | 6b2f8cc8 | 135 | 68.6% | 49,854; 26,677; 16,742 | 4.5% | 73 | 28.6 | 0.9997 | 0 |
 
 **The newer commit is worse on a machine that it saturates.** Two of its windows lasted longer, because the driver's own requests were delayed, so they also hold more of the build.
+
+One further run of 6b2f8cc8, with the tuning seed and no stolen time, shows when. It answered 345 to 736 searches per second until the commit at 76 s, 123 and 30 in the next two intervals of 5 s, and **then none for 50 s.**
+Workers took 4 to 9 cores, the busiest loops waited for a core three quarters of the time, and the nodes counted 2,094 lapsed leases. We suspect the local backfill: 120 workers embed three times the rows, and a starved one leaves the idle class.
+We did not isolate that. 0.2.0's windows held at most 15 s of a build, so they do not show that it would survive one. But the first pair had no commit, and only the newer commit lost coverage in it.
+
+On two saturated cores, with four sites, 20 gateways and no migration, the order is the opposite. In one run each, c35c0dfc and 6b2f8cc8 missed 4.3% and 0 at 220 queries/s, and 39% and 19% at 300.

@@ -24,7 +24,7 @@ A sampler read each process's CPU time and run-queue wait every second.
 82% of the slowest searches waited mostly outside the gateway's `took_ms`. The worst seconds were those after the round's commit.
 
 **`machine`.** Its 43 gateways get too few queries to batch, so 300 queries/s are nearly 12,000 exchanges per second. With 160 processes on 32 cores each runs with cold caches, and a query took 84 and 83 ms of CPU.
-Both runs saturated the machine, and its host withheld cores. **The newer commit missed four times as many searches.** Its host withheld twice as much, and we could not separate the two causes.
+Both runs saturated the machine, and its host withheld cores. **The newer commit missed four times as many searches.** Its host withheld twice as much, but [later runs](one-machine-comparison.md#6b2f8cc8-against-release-020) without stolen time also found it worse on a saturated machine.
 
 | Part of `machine` at 300 queries/s | Measured on four cores with a few sites | Extrapolated, cores |
 |---|---|---|
@@ -41,7 +41,7 @@ Both runs saturated the machine, and its host withheld cores. **The newer commit
 |---|---|---|
 | Small log writes use the audit log's native thread | Per put on three nodes: the threads' CPU time 1.29, 1.11, 1.18 ms to 0.51, 0.49, 0.49; wake-ups 41 to 28. The loops' time and an idle site's latency are unchanged. | One idle thread per replica, and a second write path. A test compares the two paths' files. |
 | A node loads the building model after a random delay of up to 2 s, and hashes it once less. Segment builds no longer hash it. | Three sites on four cores at 150 queries/s, p99 of the worst second: 156, 220, 410, 477 ms to 144, 114 | A rollout under load takes up to 2 s longer |
-| A node paces its gateways' downloads of the building model | **None that we could measure alone** (214 against 220 ms). With the previous row, `distant`'s worst second fell from 474 to 277 ms. | About 2 s more until a gateway is ready, while the nodes still embed |
+| A node paces its gateways' downloads of the building model | **None:** 214, 169 ms without it and 220, 410 with it. Together with the previous row, `distant`'s worst second fell from 474 to 277 ms. | About 2 s more until a gateway is ready, while the nodes still embed |
 | The vocabulary splits ASCII texts in one call, and looks up many words at once | 20,000 pairs: 3.7 to 1.9 s, of a round's 9.4 s per site. With accents only 5.0 to 4.7 s. The output is identical. | |
 
 At the commit, every node hashed the model twice, copied it, and started its worker, and every gateway downloaded it, all within one second. `perf` showed 1.1 s of further CPU time in the threads of 15 processes,
