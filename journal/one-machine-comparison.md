@@ -193,3 +193,7 @@ Workers took 4 to 9 cores, the busiest loops waited for a core three quarters of
 We did not isolate that. 0.2.0's windows held at most 15 s of a build, so they do not show that it would survive one. But the first pair had no commit, and only the newer commit lost coverage in it.
 
 On two saturated cores, with four sites, 20 gateways and no migration, the order is the opposite. In one run each, c35c0dfc and 6b2f8cc8 missed 4.3% and 0 at 220 queries/s, and 39% and 19% at 300.
+
+Two runs of be512397, which has a longer sustained batch interval, were to measure that interval and to isolate the local backfill. **The host spoiled both.** With the defaults it withheld 11.1 cores: 97% of the searches were misses,
+1.1% of the writes were not acknowledged, and no round was committed in 111 s. With the shared backfill (`reembed_rate_limit=1000000`) it withheld 5.7: 83% were misses, and the commit came at 100 s.
+The next 10 s had about 200 answers per second and the run only 4 lapsed leases, which fits the suspicion but is too short to confirm it.
