@@ -144,6 +144,7 @@ The causes of fixed bugs are in [`bugs/`](bugs/README.md).
 - [Opaque ids for text files](text-file-ids.md)
 - [Text normalisation](text-normalisation.md)
 - [The proof at 400M documents](the-400m-proof.md)
+- [The tail at 400M documents](the-400m-tail.md)
 - [The transformer encoder](transformer-encoder.md)
 - [The cost of one exchange](transport-cost.md)
 - [A load validates all input before it writes](two-phase-load.md)

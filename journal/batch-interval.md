@@ -56,7 +56,7 @@ A factor of four collapsed in one of eight other seeds, so the interval alone do
 A node of 0.2.0 reports all its lag, within the same bound.
 
 **The fixed part** is 4 ms and four times the CPU time of sending a batch, which is about a quarter of a batch's time. With 40 sites that was about 8 ms on the development machine, instead of 12.
-While no site lags, a busy gateway therefore sends more batches than before: see [the costs](gateway-batch-cost.md#result).
+While no site lags, a busy gateway therefore sent more batches than before: see [the costs](gateway-batch-cost.md#result). [The sustained interval](the-400m-tail.md#the-sustained-interval) now bounds them.
 
 **Holding back only the overloaded site's message** was not built. A search waits for every site, so it would gain latency only where that site is near, and it needs requests that span several batches' deadlines, ties and replies.
 

@@ -1,4 +1,8 @@
+import os
 import shutil
+import signal
+import subprocess
+import sys
 
 import pytest
 
@@ -64,6 +68,23 @@ def test_foreign_reader_writes_nothing_into_the_database(tmp_path):
     with pytest.raises(UnavailableError):
         list(scan_flushed_records(directory, 0, 2))
     assert not directory.exists()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the reader removes its link directory")
+def test_killed_reader_leaves_no_link_directory(tmp_path):
+    directory, temporary_directory = tmp_path / "0", tmp_path / "temporary"
+    temporary_directory.mkdir()
+    DocumentStore(directory).flush()
+    script = (
+        "import pathlib, signal, sys; from tenbridge.storage import database\n"
+        "database.open_database = lambda *_, **__: signal.raise_signal(signal.SIGKILL)\n"
+        "database.open_foreign_database(pathlib.Path(sys.argv[1]))"
+    )
+    environment = os.environ | {"TMPDIR": str(temporary_directory)}
+    result = subprocess.run([sys.executable, "-c", script, directory], env=environment)
+    if result.returncode != -signal.SIGKILL:
+        pytest.fail(f"the reader exited with returncode={result.returncode}")
+    assert not list(temporary_directory.iterdir())
 
 
 def test_snapshot_is_installed_with_the_rows_that_were_read_in_advance(tmp_path, monkeypatch):
