@@ -22,7 +22,7 @@ The rehearsal took 8 core-hours and found two faults, both in its scripts. The s
 | While half of the sites embed | Not reported | **82 / 238** | 80 / 200 | **Missed** |
 | Misses after four nodes are killed | 0.11% in 40 s | **0.26%** in 40 s and in 60 s | 0.1% | **Missed** |
 | Main number | 0 | 300, at a p99 of 93 ms | 300 | Met, in one run |
-| [`distant`](one-machine-comparison.md#6b2f8cc8-against-release-020), p99 in ms | 408 to 526 | **247**, 158, 193 | 200 | **Missed in one of three** |
+| [`distant`](one-machine-comparison.md#6b2f8cc8-against-release-020), p99 in ms | 408 to 526 | **247**, 158, 193; [later](#the-sustained-interval) 157 to **351** | 200 | **Missed in four of nine** |
 | `machine`, misses | 41% to 59% | **64% to 75%** | Report | **Worse** |
 
 **The two series had different machines, and the builds did not alternate.** These were Zen 4 where sampled, against Zen 5. At the peak their hosts withheld 46 vCPUs, against 79, and the least round trip was 1 ms, against 3.
@@ -107,6 +107,13 @@ A constant longer interval would delay searches at light load. So a burst of thr
 | 4 + 12*s*: run 8, with a migration | 1,591 | 97 / 158 / 281 | |
 
 **The evidence is thin:** single runs, while the slow machines changed, and one pause decides a short run's p99. The simulation gives 76 / 163 ms with the rule and 75 / 166 without. The adopted 14*s* equals run 8's rule at the send time there, which the batching waits put at about 2 ms, but spares consortia of few sites.
+
+On `distant` with 1M documents and seed 7131, at 1,000 queries/s through a migration, the rule made no difference beyond the spread. The runs alternated on an idle machine, without a miss or a broken promise.
+
+| Commit | p99, ms | While the sites embed | Withheld cores |
+|---|---|---|---|
+| 6b2f8cc8 | 351, 157, 183 | 578, 250, 281 | 0.7, 0.2, 0.1 |
+| b4600e10, with the rule | 217, 170, 262 | 474, 239, 457 | 0.1, 0.2, 0.8 |
 
 **A niceness for the scan threads** seemed to remove the slowest site from the tail. It was a wrong guess: by run 7, that site's machines were no longer among the twelve slowest. It would also rank long scans above short ones, so it was dropped.
 
