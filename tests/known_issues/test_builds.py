@@ -51,7 +51,6 @@ class BuildingSite(SiteModel):
         return reports
 
 
-@pytest.mark.xfail(reason="a learner awaits only a complete build", raises=KnownIssueError, strict=True)
 def test_resize_keeps_a_voter_with_the_vectors_of_a_running_build():
     site = BuildingSite(0, 6)
     site.resize(range(3))

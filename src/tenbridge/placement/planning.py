@@ -31,6 +31,8 @@ from tenbridge.protocol.placement import (
 
 # A resize does not wait for a node that is silent for this long. A leaving one counts as decommissioned.
 MAX_RESTART_S = 30.0
+# The share of a running build's vectors by which a learner may lag behind the voter that it replaces.
+MAX_BUILD_LAG = 0.01
 
 
 def request_resize(placement: SitePlacement, request: ResizeRequest) -> SitePlacement:
@@ -181,9 +183,18 @@ class _StepPlanner:
         if outgoing_names and incoming_names:
             # The leader goes last, so that leadership moves once.
             name = min(outgoing_names, key=lambda name: self._is_leader(name, shard))
+            if self._discards_build_progress(shard, name, incoming_names[0]):
+                return
             self._update_node(name, shards=_sort(set(self.nodes[name].shards) - {shard}))
             self._update_node(incoming_names[0], shards=_sort({*self.nodes[incoming_names[0]].shards, shard}))
             self._disturbed_shards.add(shard)
+
+    def _discards_build_progress(self, shard: int, voter_name: str, learner_name: str) -> bool:
+        """A voter that does not serve is replaced at once."""
+        if not self._is_ready(voter_name, shard):
+            return False
+        voter, learner = (self._reports[name].replicas[shard] for name in (voter_name, learner_name))
+        return 0 < learner.fraction < voter.fraction - MAX_BUILD_LAG
 
     def change_hosted_shards(self, name: str) -> None:
         """A restart rebuilds the segments, so one adds all new shards, and one drops all former ones."""

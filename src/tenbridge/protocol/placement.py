@@ -111,6 +111,7 @@ MoveStage = Literal["waiting", "documents", "vectors", "terms", "segments", "mod
 class ReplicaReport(Struct, frozen=True):
     """`stage` is the first part of the active version that the replica lacks, and `fraction` its progress.
 
+    At the stage "ready", `fraction` is its share of the building version's vectors, or 0 if it reports none.
     `is_built` says that it has the building version too. Only a leader whose voters are not changing lists
     its `voters`.
     """

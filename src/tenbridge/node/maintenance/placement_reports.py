@@ -15,6 +15,9 @@ from tenbridge.protocol.versions import ModelReference
 from tenbridge.service import TaskSet
 from tenbridge.transport.network import Network
 
+# A fraction of 0 would read as that of release 0.2.0, which reports no progress of a build.
+MIN_REPORTED_FRACTION = 1e-9
+
 
 class PlacementReporter:
     def __init__(
@@ -65,7 +68,10 @@ class PlacementReporter:
             self._find_stage(replica, model, model.sha256 in indexed_digests) for model in record.models
         ]
         voters = list_settled_voters(replica.log.configuration) if replica.log.is_leader else None
-        return ReplicaReport(*stages[0], is_built=stages[-1][0] == "ready", voters=voters)
+        (stage, fraction), (building_stage, building_fraction) = stages[0], stages[-1]
+        if stage == "ready" and record.building is not None:
+            fraction = max(building_fraction, MIN_REPORTED_FRACTION) if building_stage == "vectors" else 1.0
+        return ReplicaReport(stage, fraction, is_built=building_stage == "ready", voters=voters)
 
     def _find_stage(
         self, replica: ShardReplica, model: ModelReference, is_indexed: bool
