@@ -14,7 +14,9 @@ def test_returning_node_needs_a_smaller_backlog_than_a_serving_one(monkeypatch):
 
     def is_catching_up(unindexed_count, pending_count):
         shards.get_index().indexed_row_count = replica.rows.live_count - unindexed_count
-        replica.terms.get_view().pending_row_count = pending_count
+        replica.terms.get_view.return_value = Mock(
+            pending_row_count=pending_count, pending_bytes=0, has_stored_rows=False
+        )
         return monitor.is_catching_up()
 
     assert is_catching_up(2_000_000, 0)
@@ -60,15 +62,16 @@ def test_only_a_moving_replicas_refill_is_charged_to_the_background_budget(monke
     shards = Mock(replicas={0: voter, 1: learner}, serving_replicas=[voter])
     maintenance = term_indexing.TermMaintenance(shards, tmp_path, pacer)
 
-    def set_pending_bytes(replica, byte_count):
-        replica.terms.get_view.return_value = Mock(pending_parts=[Mock(start=0)], pending_bytes=byte_count)
+    def set_pending_rows(replica, row_count):
+        replica.terms.get_view.return_value = Mock(pending_parts=[Mock(start=0)], pending_row_count=row_count)
+        replica.terms.stored_bytes_per_row = 10
 
     async def run_job(jobs, plan_job, executor):
-        set_pending_bytes(jobs.replica, 300)
+        set_pending_rows(jobs.replica, 30)
 
     monkeypatch.setattr(term_indexing, "_run_job", run_job)
     for jobs in maintenance._jobs:
-        set_pending_bytes(jobs.replica, 500)
+        set_pending_rows(jobs.replica, 50)
         jobs.replica.rows.row_count = 100
         jobs.start_refill()
         asyncio.run(maintenance._run_build(jobs))

@@ -1,16 +1,22 @@
 """The two kinds of part of a shard's term index: built segments, and rows that await a build."""
 
 import contextlib
+import math
 import mmap
 import os
 import struct
 import threading
+import time
 import zlib
+from bisect import bisect_left
 from collections.abc import Callable, Sequence
+from functools import partial
+from itertools import accumulate
 from pathlib import Path
 from typing import Any, NoReturn
 
 import numpy as np
+from numpy.typing import NDArray
 
 from tenbridge._native import scan
 from tenbridge._native import terms as native
@@ -20,6 +26,7 @@ from tenbridge.files import open_atomically, write_incrementally
 from tenbridge.index.bitmaps import Bitmap, count_set_bits
 from tenbridge.index.mapping import guard_mapping, touch_pages, wrap_mapping
 from tenbridge.protocol.policy import ShareFilter
+from tenbridge.storage.document_store import DocumentReader
 from tenbridge.storage.rows import RowSnapshot
 
 # The number is the format version. Files of another version are deleted and built again.
@@ -36,6 +43,10 @@ _FOOTER = struct.Struct("=III20xQQ")
 _CHECKSUM_BYTES = 4
 # As in `_native/checksums.h`.
 _BLOCK_BYTES = 256
+# The store keeps no sizes, so each read of stored rows is sized by the records of the previous one.
+_FIRST_READ_ROWS = 8
+_MAX_READ_ROWS = 128
+_READ_BYTES = 512 * 1024
 
 
 class ChecksummedMapping(np.ndarray[Any, np.dtype[np.uint8]]):
@@ -145,20 +156,73 @@ class PendingRows:
             return self._segment
 
 
+class StoredRows(PendingRows):
+    """Pending rows that are read from the store. Their size is an estimate until a build has read some."""
+
+    __slots__ = ("_live_rows", "_reader", "measured_bytes_per_row")
+
+    def __init__(
+        self, start: int, stop: int, reader: DocumentReader, live_rows: NDArray[np.int64], bytes_per_row: int
+    ) -> None:
+        super().__init__(start, stop, 0, partial(_read_stored_records, reader, live_rows, math.inf))
+        self._reader, self._live_rows = reader, live_rows
+        self.measured_bytes_per_row: int | None = None
+        self.estimate_size(bytes_per_row)
+
+    def estimate_size(self, bytes_per_row: int) -> None:
+        self.byte_count = bytes_per_row * len(self._live_rows)
+
+    def read_first_records(self, max_bytes: int) -> tuple[list[int], list[bytes], int]:
+        """Like `read_records`, up to the record that reaches `max_bytes`. Also return the row after them."""
+        rows, records = _read_stored_records(self._reader, self._live_rows, max_bytes)
+        if rows:
+            self.measured_bytes_per_row = sum(map(len, records)) // len(rows)
+        return rows, records, self.stop if len(rows) == len(self._live_rows) else rows[-1] + 1
+
+    def create_remainder(self, start: int) -> "StoredRows":
+        live_rows = self._live_rows[self._live_rows >= start]
+        return StoredRows(start, self.stop, self._reader, live_rows, self.measured_bytes_per_row or 0)
+
+
+def _read_stored_records(
+    reader: DocumentReader, live_rows: NDArray[np.int64], max_bytes: float
+) -> tuple[list[int], list[bytes]]:
+    rows: list[int] = live_rows.tolist()
+    records: list[bytes] = []
+    byte_count, read_count = 0, _FIRST_READ_ROWS
+    while len(records) < len(rows) and byte_count < max_bytes:
+        new_records = reader.read_records(rows[len(records) : len(records) + read_count])
+        records += new_records
+        byte_count += (new_bytes := sum(map(len, new_records)))
+        read_count = min(_READ_BYTES * len(new_records) // new_bytes + 1, _MAX_READ_ROWS)
+        time.sleep(0)  # Lets the event loop take the GIL.
+    if byte_count > max_bytes:
+        del records[bisect_left(list(accumulate(map(len, records))), max_bytes) + 1 :]
+    return rows[: len(records)], records
+
+
 def build_segment(parts: Sequence[PendingRows], *, in_background: bool, omits_keys: bool = False) -> Segment:
-    """Index the first of consecutive `parts`, and as many more as MAX_BUILD_BYTES allows."""
+    """Index the first of consecutive `parts`, and as many more as MAX_BUILD_BYTES allows.
+
+    A build `in_background` can end within a part of stored rows.
+    """
     rows: list[int] = []
     records: list[bytes] = []
     byte_count = 0
     for part in parts:
-        part_rows, part_records = part.read_records()
+        part_rows: Sequence[int]
+        part_records: Sequence[bytes]
+        if in_background and isinstance(part, StoredRows):
+            part_rows, part_records, stop = part.read_first_records(MAX_BUILD_BYTES - byte_count)
+        else:
+            (part_rows, part_records), stop = part.read_records(), part.stop
         rows += part_rows
         records += part_records
         byte_count += sum(map(len, part_records))
-        if byte_count >= MAX_BUILD_BYTES or part.stop - parts[0].start >= MAX_SEGMENT_ROWS:
+        if byte_count >= MAX_BUILD_BYTES or stop - parts[0].start >= MAX_SEGMENT_ROWS:
             break
     content = native.build_segment(
-        parts[0].start, part.stop, tuple(rows), tuple(records), get_folding_table(), in_background, omits_keys
+        parts[0].start, stop, tuple(rows), tuple(records), get_folding_table(), in_background, omits_keys
     )
     return Segment(memoryview(content))
 

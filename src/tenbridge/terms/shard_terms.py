@@ -2,16 +2,12 @@
 
 import logging
 import math
-import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from functools import partial
 from itertools import accumulate, chain, groupby, pairwise, takewhile
 from pathlib import Path
 from typing import Protocol
-
-import numpy as np
-from numpy.typing import NDArray
 
 from tenbridge.errors import CorruptionError, UnavailableError
 from tenbridge.files import list_matching_paths, remove_temporary_files
@@ -23,6 +19,7 @@ from tenbridge.terms.merge_policy import MIN_SIZE_RATIO, compute_size_ratio, sel
 from tenbridge.terms.segment import (
     PendingRows,
     Segment,
+    StoredRows,
     build_segment,
     load_segment,
     merge_segments,
@@ -39,6 +36,8 @@ MIN_JOB_BYTES = 12 * 1024
 MAX_SHARED_PART_BYTES = 4 * 1024
 # A replica with more pending rows leaves term searches to its peers.
 MAX_PENDING_ROWS = 65_536
+# So does one whose pending rows in the store are estimated to be larger.
+MAX_STORED_BYTES = 64 * 1024 * 1024
 # Writes wait while the pending rows would give more index than this, which takes about 0.15 s to build.
 # A table of numbers gives 20 times the index of prose, so a row count alone does not bound that time.
 MAX_BACKLOG_BYTES = 8 * 1024 * 1024
@@ -54,8 +53,8 @@ MAX_DEAD_SHARE = 0.3
 # For a caller that does not measure its rate of writes. It gives a size ratio of 4.
 ASSUMED_ROWS_PER_S = 250.0
 ROWS_PER_STORED_PART = 1_024
-ASSUMED_STORED_PART_BYTES = 512 * 1024
-_ROWS_PER_READ = 128
+# Until a build has read stored rows.
+ASSUMED_BYTES_PER_ROW = 512
 
 
 class RowSource(Protocol):
@@ -83,10 +82,14 @@ class TermView:
     def __init__(self, parts: tuple[Part, ...]) -> None:
         self.parts = parts
         self.pending_parts = [part for part in parts if isinstance(part, PendingRows)]
-        self.pending_row_count = self.pending_bytes = 0
+        self.pending_row_count = self.pending_bytes = self.stored_bytes = 0
+        self.has_stored_rows = False
         for part in self.pending_parts:
             self.pending_row_count += part.stop - part.start
             self.pending_bytes += part.byte_count
+            if isinstance(part, StoredRows):
+                self.stored_bytes += part.byte_count
+                self.has_stored_rows = True
         # The last argument and result of `select_shared_rows`.
         self.shared_rows: dict[ShareFilter, tuple[RowSnapshot, RowSnapshot]] = {}
         self._segments: tuple[memoryview, ...] | None = None
@@ -94,7 +97,7 @@ class TermView:
 
     @property
     def is_searchable(self) -> bool:
-        return self.pending_row_count <= MAX_PENDING_ROWS
+        return self.pending_row_count <= MAX_PENDING_ROWS and self.stored_bytes <= MAX_STORED_BYTES
 
     def get_segments(self) -> tuple[memoryview, ...]:
         if self._segments is None:
@@ -142,6 +145,8 @@ class ShardTerms:
         # Those of the last part, while further puts may join it.
         self._shared_records: Sequence[bytes] = ()
         self._index_bytes_per_row = 0.0
+        # The size of the stored records that the last build has read.
+        self.stored_bytes_per_row = ASSUMED_BYTES_PER_ROW
         for segment in sorted(
             _load_segments(directory, on_damage), key=lambda each: (each.start, -each.stop)
         ):
@@ -191,7 +196,7 @@ class ShardTerms:
         return self._held_bytes if self._view.is_searchable and self.is_build_due() else 0
 
     def is_build_due(self) -> bool:
-        return self._view.pending_bytes >= MIN_JOB_BYTES
+        return self._view.has_stored_rows or self._view.pending_bytes >= MIN_JOB_BYTES
 
     def plan_job(
         self, purged_rows: RowSnapshot | None = None, rows_per_s: float = ASSUMED_ROWS_PER_S
@@ -268,6 +273,13 @@ class ShardTerms:
         before = [part for part in parts if part.stop <= segment.start]
         after = [part for part in parts if part.start >= segment.stop]
         replaced = list(parts[len(before) : len(parts) - len(after)])
+        if isinstance(last := replaced[-1], StoredRows):
+            if segment.stop < last.stop:
+                after.insert(0, last.create_remainder(segment.stop))
+            self.stored_bytes_per_row = last.measured_bytes_per_row or self.stored_bytes_per_row
+            for part in after:
+                if isinstance(part, StoredRows):
+                    part.estimate_size(self.stored_bytes_per_row)
         self._view = TermView((*before, segment, *after))
         self._held_parts.difference_update(replaced)
         self._held_bytes = sum(part.byte_count for part in self._held_parts)
@@ -288,11 +300,11 @@ class ShardTerms:
         if self._stop < stop:
             self._append_parts(self._list_stored_parts(self._stop, stop))
 
-    def _list_stored_parts(self, first_row: int, stop: int) -> list[PendingRows]:
+    def _list_stored_parts(self, first_row: int, stop: int) -> list[StoredRows]:
         snapshot, reader, parts = self._source.rows, self._source.open_reader(), []
         for start, part_stop in pairwise([*range(first_row, stop, ROWS_PER_STORED_PART), stop]):
-            read_records = partial(_read_stored_records, reader, snapshot.find_live_rows(start, part_stop))
-            parts.append(PendingRows(start, part_stop, ASSUMED_STORED_PART_BYTES, read_records))
+            live_rows = snapshot.find_live_rows(start, part_stop)
+            parts.append(StoredRows(start, part_stop, reader, live_rows, self.stored_bytes_per_row))
         return parts
 
     def _prepare_planning(self, running_job: TermJob | None, purged_rows: RowSnapshot | None) -> bool:
@@ -307,7 +319,8 @@ class ShardTerms:
         return True
 
     def _get_size_ratio(self, rows_per_s: float) -> float:
-        is_loading = self._view.pending_row_count >= ROWS_PER_STORED_PART
+        view = self._view
+        is_loading = view.pending_row_count >= ROWS_PER_STORED_PART or view.stored_bytes > MAX_BACKLOG_BYTES
         return compute_size_ratio(math.inf if is_loading else rows_per_s)
 
     def _create_merge(self, segments: Sequence[Segment]) -> TermJob:
@@ -361,8 +374,8 @@ def _build_parts(parts: Sequence[Part], rows: RowSnapshot) -> list[Segment]:
     segments: list[Segment] = []
     for is_pending, run in groupby(parts, lambda part: isinstance(part, PendingRows)):
         built: list[Segment] = []
-        for part in run:
-            built.append(build_segment([part], in_background=True) if isinstance(part, PendingRows) else part)
+        for segment in chain.from_iterable(map(_build_part, run)):
+            built.append(segment)
             if (
                 is_pending
                 and len(due := select_merged_segments(built, MIN_SIZE_RATIO, MAX_BUILD_MERGE_BYTES)) > 1
@@ -370,6 +383,15 @@ def _build_parts(parts: Sequence[Part], rows: RowSnapshot) -> list[Segment]:
                 built[-len(due) :] = [merge_segments(due, rows)]
         segments += built
     return segments
+
+
+def _build_part(part: Part) -> Iterator[Segment]:
+    while isinstance(part, StoredRows):
+        yield (segment := build_segment([part], in_background=True))
+        if segment.stop == part.stop:
+            return
+        part = part.create_remainder(segment.stop)
+    yield part.get_segment()
 
 
 def _count_fitting_segments(segments: Sequence[Segment]) -> int:
@@ -408,14 +430,3 @@ def _load_segments(directory: Path, on_damage: Callable[[], object]) -> list[Seg
             logger.warning("discarding a file: %s", error)
             path.unlink()
     return segments
-
-
-def _read_stored_records(
-    reader: DocumentReader, live_rows: NDArray[np.int64]
-) -> tuple[list[int], list[bytes]]:
-    rows: list[int] = live_rows.tolist()
-    records: list[bytes] = []
-    for offset in range(0, len(rows), _ROWS_PER_READ):
-        records += reader.read_records(rows[offset : offset + _ROWS_PER_READ])
-        time.sleep(0)  # Lets the event loop take the GIL.
-    return rows, records

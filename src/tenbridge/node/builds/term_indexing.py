@@ -144,7 +144,7 @@ class TermMaintenance:
         terms = jobs.replica.terms
         # A job ends even if its caller is cancelled, so that no file is orphaned.
         while await asyncio.shield(self._run_build(jobs)) and terms.is_build_due():
-            if terms.get_view().pending_row_count < MIN_URGENT_ROWS:
+            if (view := terms.get_view()).pending_row_count < MIN_URGENT_ROWS and not view.has_stored_rows:
                 jobs.wake_event.set()
                 return
 
@@ -169,9 +169,11 @@ class TermMaintenance:
                 has_job = await _run_job(jobs, partial(jobs.plan_build, purged_rows), self._build_executor)
             if is_limited and jobs.replica not in self._shards.serving_replicas:
                 # The build reads documents under the GIL, which the searches of the node's other shards need.
-                byte_count = max(earlier_view.pending_bytes - jobs.replica.terms.get_view().pending_bytes, 0)
-                total_bytes = sum(each.replica.terms.get_view().pending_bytes for each in self._jobs)
-                await self._pacer.pace_step(byte_count, byte_count / max(total_bytes + byte_count, 1))
+                terms = jobs.replica.terms
+                row_count = max(earlier_view.pending_row_count - terms.get_view().pending_row_count, 0)
+                total_count = sum(each.replica.terms.get_view().pending_row_count for each in self._jobs)
+                task_share = row_count / max(total_count + row_count, 1)
+                await self._pacer.pace_step(row_count * terms.stored_bytes_per_row, task_share)
         return has_job
 
     async def _run_merge(self, jobs: _ShardJobs, may_compact: bool) -> bool:

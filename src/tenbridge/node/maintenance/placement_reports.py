@@ -5,7 +5,7 @@ from collections.abc import Callable, Mapping
 
 from tenbridge.node.maintenance.erasure import ErasureService
 from tenbridge.node.maintenance.hosting import ShardHosting
-from tenbridge.node.search.readiness import MAX_RETURN_PENDING_ROWS
+from tenbridge.node.search.readiness import has_term_backlog
 from tenbridge.node.state.rollout import SiteControl
 from tenbridge.node.state.shards import LocalShards, ShardReplica
 from tenbridge.node.state.versions import VersionSlots
@@ -83,7 +83,7 @@ class PlacementReporter:
             return "vectors", 1 - index.count_missing_rows(replica.shard, rows) / max(rows.live_count, 1)
         # All voters of a shard can be exchanged within seconds, and a search first indexes the pending rows.
         is_learner = replica not in self._shards.serving_replicas
-        if not terms.is_searchable or (is_learner and terms.pending_row_count > MAX_RETURN_PENDING_ROWS):
+        if not terms.is_searchable or (is_learner and has_term_backlog([terms])):
             return "terms", max(1 - terms.pending_row_count / max(rows.row_count, 1), 0.0)
         if not is_indexed:
             return "segments", 0.0

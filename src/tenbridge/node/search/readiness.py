@@ -4,9 +4,12 @@ This is only advice. Leases and complete vectors decide whether a replica may an
 """
 
 import math
+from collections.abc import Sequence
 
 from tenbridge.clock import read_clock
+from tenbridge.node.state.backlog import MAX_NODE_BACKLOG_BYTES
 from tenbridge.node.state.shards import LocalShards
+from tenbridge.terms.shard_terms import TermView
 
 SAMPLE_INTERVAL_S = 0.1
 # An exact scan of fewer rows takes under a millisecond.
@@ -14,6 +17,16 @@ MIN_UNINDEXED_ROWS = 20_000
 # A node that has caught up has at most twice the backlog that a paced bulk load leaves on its peers.
 MAX_RETURN_UNINDEXED_ROWS = 65_536
 MAX_RETURN_PENDING_ROWS = 16_384
+MAX_RETURN_PENDING_BYTES = 2 * MAX_NODE_BACKLOG_BYTES
+
+
+def has_term_backlog(views: Sequence[TermView]) -> bool:
+    """Return whether `views` lack more than a serving node's. Stored rows may have any size."""
+    return (
+        any(view.has_stored_rows for view in views)
+        or sum(view.pending_row_count for view in views) > MAX_RETURN_PENDING_ROWS
+        or sum(view.pending_bytes for view in views) > MAX_RETURN_PENDING_BYTES
+    )
 
 
 class ReadinessMonitor:
@@ -43,8 +56,7 @@ class ReadinessMonitor:
         unindexed_count = sum(replica.rows.live_count for replica in replicas) - index.indexed_row_count
         if self._is_catching_up and (
             unindexed_count > MAX_RETURN_UNINDEXED_ROWS
-            or sum(replica.terms.get_view().pending_row_count for replica in replicas)
-            > MAX_RETURN_PENDING_ROWS
+            or has_term_backlog([replica.terms.get_view() for replica in replicas])
         ):
             return False
         return unindexed_count <= max(MIN_UNINDEXED_ROWS, index.indexed_row_count)
