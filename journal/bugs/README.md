@@ -194,6 +194,7 @@ One file per bug, with its cause, fix and test.
 - [A named field that no JSON line had was ignored](jsonl-ignores-absent-column.md)
 - [A deleted document was reported as kept](kept-document-is-deleted.md)
 - [A killed worker leaves its link directory](killed-worker-leaves-link-directory.md)
+- [One hung disk delayed every barrier by a lease](lagging-follower-delays-barriers.md)
 - [A large audit block could not be exported](large-audit-block-is-not-exported.md)
 - [The term index of large documents was never saved](large-documents-term-index-not-saved.md)
 - [A case whose id was a large double survived its deletion](large-float-case-is-not-deleted.md)

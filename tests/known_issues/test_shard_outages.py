@@ -9,7 +9,6 @@ from tests.simulation.test_shard_log_scenarios import start_cluster, write_entry
 from tests.simulation.voter_scenarios import demote_node
 
 RECOVERY_TIMEOUT_S = 60
-MAX_BARRIER_DELAY_S = 2.75
 
 
 @pytest.mark.xfail(reason="only one peer holds the stop notice", raises=KnownIssueError, strict=True)
@@ -45,18 +44,6 @@ def test_new_shard_starts_with_two_of_its_three_nodes():
     cluster.run_for(RECOVERY_TIMEOUT_S)
     with detect_known_issue():
         assert cluster.list_leaders()
-
-
-@pytest.mark.xfail(reason="a follower that probes is never demoted", raises=KnownIssueError, strict=True)
-def test_follower_with_a_hung_disk_delays_only_the_first_barriers():
-    """The deletion of long records sends dozens of barriers, one after another."""
-    cluster, _, follower, _ = start_cluster()
-    follower.write_delay_s = 1_000
-    for _ in range(1_000):
-        write_entry(cluster)
-    durations_s = [write_entry(cluster, is_barrier=True) for _ in range(31)]
-    with detect_known_issue():
-        assert durations_s[-1] < MAX_BARRIER_DELAY_S / 2
 
 
 @pytest.mark.parametrize(

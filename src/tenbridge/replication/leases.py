@@ -108,7 +108,11 @@ class ReadLease:
         """Send what is due. Requests share one probe, as only one urgent probe is in flight at a time."""
         recipients: Sequence[str] = self._urgent_peers
         is_urgent = False
-        if is_heartbeat or (self._requested_id > self._probe_id and self._answered_id >= self._urgent_id):
+        if self._unsatisfied and self._unsatisfied[0].expiry <= now and self.satisfied_id < self._probe_id:
+            # This replica is a whole lease behind, and a new id would only delay the leader's barriers.
+            # The repeated probe still answers the peers, whose answers may lower its target.
+            recipients = self._peers if is_heartbeat else recipients
+        elif is_heartbeat or (self._requested_id > self._probe_id and self._answered_id >= self._urgent_id):
             recipients = self._peers
             self._probe_id += 1
             self._probe_expiries.append(now + self._timing.lease_duration_s)
@@ -130,8 +134,10 @@ class ReadLease:
         self._urgent_peers.clear()
 
     def receive_probe(self, sender: str, probe: Probe, own_last_index: int, now: float) -> None:
-        self.probe_arrival_times[sender] = now
-        self._peer_probe_ids[sender] = probe.probe_id
+        if probe.probe_id != self._peer_probe_ids[sender]:
+            # A lease counts from the first sending of its id, so a repetition cannot prolong it.
+            self.probe_arrival_times[sender] = now
+            self._peer_probe_ids[sender] = probe.probe_id
         if probe.is_urgent and sender not in self._urgent_peers:
             self._urgent_peers.append(sender)
         probe_id = probe.answered_id
