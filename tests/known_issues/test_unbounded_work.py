@@ -1,15 +1,12 @@
 """Work that is bounded by a count, although its cost follows another quantity."""
 
-import asyncio
-from unittest.mock import AsyncMock, MagicMock, Mock
+from unittest.mock import Mock
 
 import pytest
 
-from tenbridge.background_budget import BackgroundBudget
 from tenbridge.client.pacing import BatchPacer
 from tenbridge.gateway.writes.writer import BULK_WRITE_TIMEOUT_S
-from tenbridge.node.documents import service as document_service
-from tenbridge.protocol.documents import Document, PutRequest, TrainingPair
+from tenbridge.protocol.documents import Document, TrainingPair
 from tenbridge.security.quotas import QuotaLedger
 from tenbridge.storage import document_store
 from tenbridge.storage.commands import AddPairsCommand
@@ -18,28 +15,6 @@ from tests.search.test_overload import simulate_scans
 from tests.storage.support import apply_command
 from tests.storage.test_shard_state import create_state, put_documents
 from tests.storage.test_training_pairs import put_document
-
-
-@pytest.mark.xfail(reason="only puts of several documents are paced", raises=KnownIssueError, strict=True)
-def test_single_put_of_a_long_text_is_paced(monkeypatch):
-    replica = Mock(commit_command=AsyncMock())
-    replica.terms.is_falling_behind.return_value = False
-    replica.state.store.read_result.return_value = None
-    shards = Mock(get_replica=lambda _: replica, shard_count=1)
-    service = document_service.DocumentService(
-        Mock(), shards, Mock(), Mock(), Mock(), BackgroundBudget(), Mock()
-    )
-    service._create_put_command, service._backlog_limiter = AsyncMock(), MagicMock()
-    monkeypatch.setattr(document_service, "prepare_key", AsyncMock())
-
-    def is_paced(*documents):
-        service._backlog_limiter.reset_mock()
-        asyncio.run(service._put_documents(Mock(), PutRequest(0, b"key", list(documents))))
-        return service._backlog_limiter.reserve_bytes.called
-
-    assert is_paced(Document("a", "x" * 125_000), Document("b", "x" * 125_000))
-    with detect_known_issue():
-        assert is_paced(Document("a", "x" * 250_000))
 
 
 @pytest.mark.xfail(reason="one entry rewrites every pair of its ids", raises=KnownIssueError, strict=True)

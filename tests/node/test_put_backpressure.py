@@ -1,6 +1,6 @@
 import asyncio
 from types import SimpleNamespace
-from unittest.mock import AsyncMock, Mock
+from unittest.mock import AsyncMock, MagicMock, Mock
 
 import pytest
 
@@ -9,6 +9,8 @@ from tenbridge.errors import NotLeaderError, OverloadedError
 from tenbridge.node.documents import service as document_service
 from tenbridge.node.state import backlog
 from tenbridge.protocol.documents import Document, PutRequest
+from tenbridge.protocol.write_keys import WriteOrigin
+from tests.simulation.rollout_consortium import read_time, run_in_virtual_time
 from tests.support.async_waiting import wait_until
 
 
@@ -175,3 +177,76 @@ def test_tail_that_bulk_puts_may_leave_depends_on_the_search_rate(search_rate, t
     shards.get_index().measure_tail.return_value = tail_row_count, tail_row_count * 1e-8
     limiter = backlog.BacklogLimiter(shards, Mock(estimate_search_rate=lambda: search_rate))
     assert limiter._is_tail_too_long() == is_paced
+
+
+@pytest.mark.parametrize(
+    ("text", "is_paced"), [("x" * 250_000, True), ("12 " * 1_000, True), ("word " * 1_000, False)], ids="abc"
+)
+def test_single_put_is_paced_by_its_cost(monkeypatch, text, is_paced):
+    service, _ = run_mocked_put(monkeypatch, PutRequest(0, b"key", [Document("a", text)]))
+    assert service._backlog_limiter.reserve_bytes.called == is_paced
+
+
+@pytest.mark.parametrize(
+    ("word", "ids", "level", "needs_split"),
+    [
+        ("12 ", "ab", 2, True),
+        ("ab ", "ab", 2, False),
+        ("12 ", "ab", 1, False),
+        ("12 ", ["a", "a#chunk=2"], 2, False),
+    ],
+)
+def test_costly_put_of_several_records_is_split(monkeypatch, word, ids, level, needs_split):
+    documents = [Document(each, word * 80_000) for each in ids]
+    request = PutRequest(0, b"key", documents, origin=WriteOrigin(b"request", b"user", 1))
+    assert run_mocked_put(monkeypatch, request, level)[1].needs_split == needs_split
+
+
+def run_mocked_put(monkeypatch, request, level=2):
+    replica = Mock(commit_command=AsyncMock())
+    replica.state.store.feature_level = level
+    replica.terms.is_falling_behind.return_value = False
+    replica.state.store.read_result.return_value = None
+    shards = Mock(get_replica=lambda _: replica, shard_count=1)
+    service = document_service.DocumentService(
+        Mock(), shards, Mock(), Mock(), Mock(), BackgroundBudget(), Mock()
+    )
+    service._create_put_command, service._backlog_limiter = AsyncMock(), MagicMock()
+    monkeypatch.setattr(document_service, "prepare_key", AsyncMock())
+    return service, asyncio.run(service._put_documents(Mock(), request))
+
+
+def measure_admission_times(monkeypatch, byte_counts, duration_s, search_rate):
+    """Each put holds its reservation for `duration_s` of virtual time."""
+    monkeypatch.setattr(backlog, "read_clock", read_time)
+    monkeypatch.setattr(backlog, "POLL_INTERVAL_S", 0.1)
+    budget = Mock(acquire_bytes=AsyncMock(), estimate_search_rate=lambda: search_rate)
+    limiter = backlog.BacklogLimiter(Mock(replicas={}, record=None), budget)
+
+    async def run_put(byte_count):
+        start_time = read_time()
+        async with limiter.reserve_bytes(byte_count, lambda: None):
+            wait_s = read_time() - start_time
+            await asyncio.sleep(duration_s)
+        return wait_s
+
+    async def run_puts():
+        return await asyncio.gather(*map(run_put, byte_counts))
+
+    return run_in_virtual_time(run_puts())
+
+
+def test_short_put_does_not_queue_behind_long_ones(monkeypatch):
+    times = measure_admission_times(monkeypatch, [10**6] * 10 + [20_000], duration_s=1, search_rate=10)
+    assert times[-1] < times[3]
+
+
+@pytest.mark.parametrize(
+    ("duration_s", "search_rate", "is_held"), [(1, 10, True), (1, 0, False), (1_000, 10, False)]
+)
+def test_overdue_puts_pass_together_only_without_searches_or_progress(
+    monkeypatch, duration_s, search_rate, is_held
+):
+    byte_counts = [backlog.MAX_NODE_BACKLOG_BYTES] * 25
+    times = measure_admission_times(monkeypatch, byte_counts, duration_s, search_rate)
+    assert max(times) >= 24 if is_held else max(times) < backlog.MAX_BACKLOG_WAIT_S + 1

@@ -120,7 +120,8 @@ class Gateway:
         if key is not None:
             headers["Idempotency-Key"] = key
         with httpx.Client(verify=self._context, trust_env=False, timeout=timeout_s) as client:
-            return client.request(method, self._url + path, json=body, headers=headers)
+            content = {"content" if isinstance(body, bytes) else "json": body}
+            return client.request(method, self._url + path, headers=headers, **content)
 
     def search(self, query, **fields):
         """Return the JSON body, which has `hits` or, for a refusal, `code`."""

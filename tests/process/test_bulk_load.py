@@ -1,5 +1,6 @@
 """Searches during a bulk load."""
 
+import json
 import random
 from concurrent.futures import ThreadPoolExecutor
 from itertools import accumulate
@@ -29,3 +30,19 @@ def test_default_searches_succeed_during_a_bulk_load_of_prose(start_cluster):
     with repeat_in_background(search_once, interval_s=0.1), ThreadPoolExecutor(4) as executor:
         list(executor.map(load_documents, range(4)))
     assert not any(codes), codes
+
+
+def test_split_put_of_numbers_is_saved_completely_and_only_once(start_cluster):
+    generator = random.Random(1)
+    texts = {str(index): " ".join(map(str, generator.choices(range(100), k=700))) for index in range(200)}
+    body = "\n".join(json.dumps({"id": each, "text": text}) for each, text in texts.items()).encode()
+    cluster = start_cluster(settings=SETTINGS, sites=1, **SINGLE_NODE)
+    gateway, loader = Gateway(cluster), cluster.create_client(role="loader")
+
+    def send_body():
+        return gateway.send("POST", "/v1/documents", "loader", body, key="numbers").json()
+
+    assert send_body() == {"acknowledged": 200, "errors": []}
+    loader.delete_document("199")
+    assert send_body() == {"acknowledged": 200, "errors": []}
+    assert {each.id for each in loader.list_documents()} == texts.keys() - {"199"}

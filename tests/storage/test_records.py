@@ -18,6 +18,7 @@ from tenbridge.storage.commands import (
     DeleteRowsCommand,
     LinkChunksCommand,
     PutRecordsCommand,
+    SplitEntryCommand,
     UnlinkChunksCommand,
 )
 from tenbridge.storage.records import read_effects
@@ -234,3 +235,16 @@ def test_repetition_with_other_documents_is_not_acknowledged(tmp_path):
         for line in (DocumentLine("d", "x"), DocumentLine("a", "y"), DocumentLine("a", "x", private=True)):
             assert isinstance(apply_command(state, create_put(b"key", [*lines[1:], line])), ConflictError)
         state.store.erase_ids([1])
+
+
+@pytest.mark.parametrize("is_applied", [False, True])
+def test_split_takes_effect_only_before_the_put_and_then_refuses_every_repetition(tmp_path, is_applied):
+    state = create_state(tmp_path)
+    put = create_put(b"key", [DocumentLine(id=each, text="text") for each in "ab"])
+    if is_applied:
+        apply_command(state, put)
+    for _ in range(2):
+        assert apply_command(state, SplitEntryCommand(b"key")) != is_applied
+        assert apply_command(state, put) == (0 if is_applied else None)
+        assert read_effects(state.store, state.control.key_epoch, b"key").needs_split != is_applied
+    assert state.store.rows.live_count == 2 * is_applied

@@ -88,7 +88,7 @@ class PutRequest(Struct, frozen=True):
 class PutReply(Struct, frozen=True):
     """Document i has revision `first_revision + i`. Those at `linked_indexes` may have legacy chunks.
 
-    With `needs_split`, nothing is saved, because the records have too many stored chunks for one entry.
+    With `needs_split`, nothing is saved, because the records are too much work for one entry.
     """
 
     first_revision: int

@@ -23,5 +23,7 @@ class ForwardedCall(Struct, frozen=True):
 
 _CALLERS = Caller.OWN_NODE | Caller.OWN_GATEWAY | Caller.COORDINATOR
 PING_NODE = Method("ping_node", Empty, Empty, _CALLERS)
+# Fails with NotLeaderError unless the node leads the given shard.
+PROBE_LEADER = Method("probe_leader", int, Empty, _CALLERS, since_level=2)
 FORWARD_CALL = Method("forward_call", ForwardRequest, Raw, _CALLERS, bulk=True)
 SERVE_FORWARDED_CALL = Method("serve_forwarded_call", ForwardedCall, Raw, Caller.OWN_NODE, bulk=True)

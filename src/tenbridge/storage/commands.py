@@ -67,6 +67,14 @@ class PutRecordsCommand(PutKeepingFlagsCommand, tag=61):
     user_digest: _UserDigest = b""
 
 
+class SplitEntryCommand(BaseCommand, tag=160):
+    """Refuses the put of `key` with `needs_split`, unless it is applied. Yields whether it needs a split."""
+
+    since_level = 2
+
+    key: bytes
+
+
 class StoreFeaturesCommand(BaseCommand, tag=17):
     """Stores the int8 `features` of those `rows` that are still live."""
 
@@ -430,6 +438,7 @@ Command = (
     PutCommand
     | PutKeepingFlagsCommand
     | PutRecordsCommand
+    | SplitEntryCommand
     | DeleteRecordsCommand
     | DeleteRecordRowsCommand
     | LinkChunksCommand

@@ -45,9 +45,17 @@ def admit_command(
     # One record has fewer further chunks than this limit, so splitting ends.
     if len(surplus_ids) <= MAX_RECORD_CHUNKS:
         return surplus_ids
-    store.write_result(key_epoch, command.key, None)
-    store.write_result(key_epoch, _derive_effects_key(command.key), RecordEffects(needs_split=True))
+    split_entry(store, key_epoch, command.key)
     return None
+
+
+def split_entry(store: DocumentStore, key_epoch: int, key: bytes) -> bool:
+    """Store that the write of `key` needs a split, unless it is applied. Return whether it needs one."""
+    if store.read_result(key_epoch, key) is not None:
+        return read_effects(store, key_epoch, key).needs_split
+    store.write_result(key_epoch, key, None)
+    store.write_result(key_epoch, _derive_effects_key(key), RecordEffects(needs_split=True))
+    return True
 
 
 def prepare_put(

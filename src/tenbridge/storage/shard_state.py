@@ -70,6 +70,7 @@ from tenbridge.storage.commands import (
     SetPlacementCommand,
     SetPolicyCommand,
     SetSiteIdCommand,
+    SplitEntryCommand,
     StartTermCommand,
     StoreFeaturesCommand,
     StoreManifestCommand,
@@ -89,6 +90,7 @@ from tenbridge.storage.records import (
     list_whole_records,
     prepare_deletion,
     prepare_put,
+    split_entry,
 )
 from tenbridge.storage.removals import record_private_puts, record_removal, write_removal
 from tenbridge.storage.row_table import RowTable
@@ -250,6 +252,8 @@ class ShardState:
             elif isinstance(command, EraseReferencesCommand):
                 if (result := self.store.erase_outdated_pairs(command.log_index, command.start_key)) is None:
                     self.access_requests.erase_document_ids()
+            elif isinstance(command, SplitEntryCommand):
+                result = split_entry(self.store, self.control.key_epoch, command.key)
             elif isinstance(command, RestoreKeysCommand):
                 self._restore_keys(command.keys)
             elif isinstance(command, StartTermCommand):

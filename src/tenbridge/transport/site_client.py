@@ -16,9 +16,10 @@ from tenbridge.errors import (
     RecoveryPendingError,
     TenbridgeError,
     UnreachableError,
+    UnsupportedMethodError,
 )
 from tenbridge.protocol.feature_levels import encode_message
-from tenbridge.protocol.forwarding import FORWARD_CALL, PING_NODE, ForwardRequest
+from tenbridge.protocol.forwarding import FORWARD_CALL, PING_NODE, PROBE_LEADER, ForwardRequest
 from tenbridge.protocol.method import Empty, Method, ReplyT, RequestT
 from tenbridge.protocol.placement import SitePlacement, create_placement
 from tenbridge.service import TaskSet
@@ -26,7 +27,9 @@ from tenbridge.transport.peer import PING_TIMEOUT_S, Peer
 
 # A node that does not reply in this time keeps its attempt, and the next node is asked as well.
 HEDGE_DELAY_S = 0.5
-# A large request waits behind others like it, and each further node that is asked must decode it.
+# After its first attempt, a larger request for a leader goes only to a node that has answered `PROBE_LEADER`.
+MAX_UNPROBED_BYTES = 4 * 1024
+# Without probes, each further node that is asked must decode the request, so a large one is hedged later.
 DELAY_S_PER_BYTE, MAX_SIZE_DELAY_S = 1e-5, 2.5
 MIN_RETRY_DELAY_S = 0.02
 MAX_RETRY_DELAY_S = 0.2
@@ -156,7 +159,8 @@ class SiteClient:
 
         If the leader is unreachable or silent, a follower that names it forwards the request.
         """
-        return await _call_with_failover(self._leader_order[shard], method, request, timeout_s)
+        order = self._leader_order[shard]
+        return await _call_with_failover(order, method, request, timeout_s, probed_shard=shard)
 
     async def call_replicas(
         self, shard: int, method: Method[RequestT, ReplyT], request: RequestT, timeout_s: float
@@ -178,16 +182,19 @@ async def _call_with_failover(
     timeout_s: float,
     *,
     is_concurrent: bool = False,
+    probed_shard: int | None = None,
 ) -> ReplyT:
     deadline = read_clock() + timeout_s
     body = encode_message(request)
-    size_delay_s = min(len(body) * DELAY_S_PER_BYTE, MAX_SIZE_DELAY_S)
+    uses_probes = probed_shard is not None and len(body) > MAX_UNPROBED_BYTES
+    probing_routes: set[_Route] = set()
     results: asyncio.Queue[tuple[_Route, ReplyT | TenbridgeError]] = asyncio.Queue()
     attempts: dict[_Route, int] = {}
     unreachable_routes: set[_Route] = set()
     candidates = list(order)
     retry_delay_s = MIN_RETRY_DELAY_S
     last_error: TenbridgeError | None = None
+    leader: Peer | None = None
     recovery_deadline = deadline
 
     def start_attempt(route: _Route, sent_method: Method[Any, Any], sent_body: bytes) -> None:
@@ -206,13 +213,21 @@ async def _call_with_failover(
 
     try:
         while (remaining_s := deadline - read_clock()) > 0:
+            size_delay_s = 0 if uses_probes else min(len(body) * DELAY_S_PER_BYTE, MAX_SIZE_DELAY_S)
             if candidates:
                 for _ in range(len(candidates) if is_concurrent else 1):
-                    start_attempt(_Route(candidates.pop(0)), method, body)
+                    route = _Route(candidates.pop(0))
+                    if uses_probes and (attempts or last_error):
+                        probing_routes.add(route)
+                        start_attempt(route, PROBE_LEADER, encode_message(probed_shard))
+                    else:
+                        start_attempt(route, method, body)
                 wait_s = HEDGE_DELAY_S + size_delay_s
             else:
                 wait_s, retry_delay_s = retry_delay_s, min(2 * retry_delay_s, MAX_RETRY_DELAY_S)
-                if attempts:
+                if uses_probes and leader is not None and _Route(leader) in attempts:
+                    wait_s = HEDGE_DELAY_S
+                elif attempts:
                     wait_s += size_delay_s
             try:
                 async with asyncio.timeout(min(wait_s, remaining_s)):
@@ -221,6 +236,14 @@ async def _call_with_failover(
                 candidates = candidates or [peer for peer in order if _Route(peer) not in attempts]
                 continue
             del attempts[route]
+            if route in probing_routes:
+                probing_routes.remove(route)
+                if isinstance(result, UnsupportedMethodError):
+                    uses_probes, candidates = False, []
+                    continue
+                if isinstance(result, Empty):
+                    start_attempt(route, method, body)
+                    continue
             if not isinstance(result, TenbridgeError):
                 if not route.is_forwarded and not is_concurrent and route.peer in order:
                     order.remove(route.peer)

@@ -54,6 +54,7 @@ from tenbridge.protocol.documents import (
     TrainingPair,
     compute_shard,
 )
+from tenbridge.protocol.indexing_cost import estimate_put_cost, is_put_paced
 from tenbridge.protocol.write_keys import (
     CANCELLATION_NUMBER,
     CASE_CHUNK_NUMBER,
@@ -121,8 +122,8 @@ class DocumentWriter:
         """Return the revision of the first chunk."""
         cleanup = self._create_cleanup(write)
         shard = compute_shard(put.chunks[0].id, self._shard_count)
-        # The node paces a record of several chunks like a bulk put.
-        timeout_s = BULK_WRITE_TIMEOUT_S if len(put.chunks) > 1 else WRITE_TIMEOUT_S
+        is_paced = is_put_paced(len(put.chunks), estimate_put_cost(put.chunks[:1]))
+        timeout_s = BULK_WRITE_TIMEOUT_S if is_paced else WRITE_TIMEOUT_S
         revision = await self._send_put(write, cleanup, shard, write.derive_key(shard, 0), [put], timeout_s)
         await cleanup.delete_chunks()
         return revision

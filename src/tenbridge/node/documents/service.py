@@ -17,7 +17,7 @@ from tenbridge.encoder.base import Encoder
 from tenbridge.encoder.head import Features
 from tenbridge.errors import OverloadedError, UnavailableError, VersionNotReadyError
 from tenbridge.node.documents.shared_jobs import SharedJobs
-from tenbridge.node.state.backlog import BacklogLimiter
+from tenbridge.node.state.backlog import MAX_ENTRY_COST, BacklogLimiter
 from tenbridge.node.state.data_loss import DataLossGuard
 from tenbridge.node.state.rollout import SiteControl
 from tenbridge.node.state.shards import LocalShards, ShardReplica
@@ -34,6 +34,7 @@ from tenbridge.node.state.write_keys import (
     require_no_cancellation,
     require_own_shard,
 )
+from tenbridge.protocol.chunk_ids import get_record_id
 from tenbridge.protocol.documents import (
     ADD_FEEDBACK,
     ADD_TRAINING_PAIRS,
@@ -52,6 +53,7 @@ from tenbridge.protocol.documents import (
     PutRequest,
     TrainingPair,
 )
+from tenbridge.protocol.indexing_cost import estimate_put_cost, is_put_paced
 from tenbridge.protocol.method import Identity
 from tenbridge.protocol.write_keys import MAX_CHUNKS_IN_FLIGHT, MAX_DELETE_CHUNKS_IN_FLIGHT
 from tenbridge.service import TaskSet
@@ -59,6 +61,7 @@ from tenbridge.storage.commands import (
     AddPairsCommand,
     DeleteRecordsCommand,
     PutRecordsCommand,
+    SplitEntryCommand,
 )
 from tenbridge.storage.records import read_effects
 from tenbridge.transport.network import Network
@@ -105,6 +108,20 @@ def _require_result(result: T | None) -> T:
     return result
 
 
+async def _request_split(replica: ShardReplica, request: PutRequest) -> bool:
+    """Return whether the gateway must send the put in halves. Only the put of a client has an origin."""
+    first_id, last_id = request.documents[0].id, request.documents[-1].id
+    if (
+        request.origin is None
+        or replica.state.store.feature_level < SplitEntryCommand.since_level
+        or get_record_id(first_id) == get_record_id(last_id)
+    ):
+        return False
+    replica.require_writable()
+    await prepare_key(replica, request.key, request.origin, range(MAX_CHUNKS_IN_FLIGHT))
+    return bool(await replica.commit_command(SplitEntryCommand(request.key)))
+
+
 class DocumentService:
     def __init__(
         self,
@@ -138,10 +155,14 @@ class DocumentService:
         replica.require_leadership()
         # A rolled-back shard must not accept a write before it has detected its loss.
         replica.require_witnessed_entries(caller.name)
+        cost = estimate_put_cost(request.documents)
+        if cost > MAX_ENTRY_COST and await _request_split(replica, request):
+            return PutReply(0, needs_split=True)
         await self.wait_for_term_index(replica, request.documents)
-        # The put of a single document does not queue behind bulk loads.
-        commit_put = self._commit_bulk_put if len(request.documents) > 1 else self._commit_put
-        command, first_row = await commit_put(replica, request)
+        if is_put_paced(len(request.documents), cost):
+            command, first_row = await self._commit_bulk_put(replica, request, cost)
+        else:
+            command, first_row = await self._commit_put(replica, request)
         store = replica.state.store
         effects = read_effects(store, replica.state.control.key_epoch, request.key, command.ids)
         if effects.needs_split:
@@ -155,12 +176,12 @@ class DocumentService:
             await replica.log.propose(b"", barrier=True)
         return PutReply(first_revision, effects.linked_indexes)
 
-    async def _commit_bulk_put(self, replica: ShardReplica, request: PutRequest) -> _CommittedPut:
+    async def _commit_bulk_put(self, replica: ShardReplica, request: PutRequest, cost: int) -> _CommittedPut:
         character_count = _count_characters(request.documents)
         async with AsyncExitStack() as stack:
             with self._count_waiting_characters(character_count):
                 await stack.enter_async_context(
-                    self._backlog_limiter.reserve_bytes(character_count, replica.require_leadership)
+                    self._backlog_limiter.reserve_bytes(character_count, replica.require_leadership, cost)
                 )
             return await self._commit_put(replica, request)
 

@@ -1,19 +1,24 @@
-"""Paces bulk puts by the background budget, and by the unindexed rows that a search must index first."""
+"""Paces puts by the background budget, and by the unindexed rows that a search must index first."""
 
 import asyncio
 import math
+from collections import defaultdict
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager, suppress
 
 from tenbridge.background_budget import BackgroundBudget
 from tenbridge.clock import read_clock
 from tenbridge.files import measure_write_seconds
+from tenbridge.limits import MAX_ENTRY_BYTES
 from tenbridge.node.state.shards import LocalShards
 
+# The backlog is measured by `estimate_indexing_cost`, in bytes of prose.
 MAX_NODE_BACKLOG_BYTES = 3 * 1024 * 1024
 # A hybrid search first indexes the backlog, at about 25 ms per MiB, and so does its hedge at each replica.
 MAX_BUSY_BACKLOG_BYTES = 256 * 1024
 MIN_BUSY_SEARCH_RATE = 5.0
+# A leader has the gateway split a put of several records above this cost. An entry of prose stays whole.
+MAX_ENTRY_COST = 2 * MAX_ENTRY_BYTES
 # Half of a bulk write's timeout, so that one shard's stuck build fails no write to another shard.
 MAX_BACKLOG_WAIT_S = 15.0
 POLL_INTERVAL_S = 0.005
@@ -53,32 +58,47 @@ class BacklogMonitor:
 
 
 class BacklogLimiter:
-    """Admitted puts count until they are applied, so that concurrent ones do not pass together."""
+    """Admitted puts count until they are applied, so that concurrent ones do not pass together.
+
+    A put queues only behind those whose cost has the same order of magnitude.
+    """
 
     def __init__(self, shards: LocalShards, budget: BackgroundBudget) -> None:
         self._shards = shards
         self._budget = budget
-        self._turn_lock = asyncio.Lock()
-        self._reserved_bytes = 0
+        self._turn_locks: defaultdict[int, asyncio.Lock] = defaultdict(asyncio.Lock)
+        self._reserved_cost = 0
+        # When the backlog last had room for a put.
+        self._progress_time = -math.inf
 
     @asynccontextmanager
     async def reserve_bytes(
-        self, byte_count: int, require_leadership: Callable[[], None]
+        self, byte_count: int, require_leadership: Callable[[], None], cost: int = 0
     ) -> AsyncIterator[None]:
-        with suppress(TimeoutError):
-            async with asyncio.timeout(MAX_BACKLOG_WAIT_S), self._turn_lock:
-                await self._budget.acquire_bytes(BUDGET_BYTES_PER_PUT_BYTE * byte_count, math.inf)
-                while (
-                    self._reserved_bytes + count_backlog_bytes(self._shards) >= self._select_backlog_limit()
-                    or self._is_tail_too_long()
-                ):
-                    require_leadership()
-                    await asyncio.sleep(POLL_INTERVAL_S)
-        self._reserved_bytes += byte_count
+        """`cost` defaults to that of prose."""
+        cost, arrival_time = cost or byte_count, read_clock()
+        async with self._turn_locks[int(math.log10(cost + 1))]:
+            with suppress(TimeoutError):
+                async with asyncio.timeout(arrival_time + MAX_BACKLOG_WAIT_S - read_clock()):
+                    await self._budget.acquire_bytes(BUDGET_BYTES_PER_PUT_BYTE * byte_count, math.inf)
+            while self._must_wait(arrival_time):
+                require_leadership()
+                await asyncio.sleep(POLL_INTERVAL_S)
+        self._reserved_cost += cost
         try:
             yield
         finally:
-            self._reserved_bytes -= byte_count
+            self._reserved_cost -= cost
+
+    def _must_wait(self, arrival_time: float) -> bool:
+        """While searches arrive, an overdue put passes a full backlog only if the builds are stuck."""
+        now = read_clock()
+        is_overdue = now - arrival_time >= MAX_BACKLOG_WAIT_S
+        if self._reserved_cost + count_backlog_bytes(self._shards) < self._select_backlog_limit():
+            self._progress_time = now
+            return not is_overdue and self._is_tail_too_long()
+        is_stuck = now - self._progress_time >= MAX_BACKLOG_WAIT_S
+        return not is_overdue or (not is_stuck and self._budget.estimate_search_rate() >= MIN_SEARCH_RATE)
 
     def _select_backlog_limit(self) -> int:
         is_busy = self._budget.estimate_search_rate() >= MIN_BUSY_SEARCH_RATE

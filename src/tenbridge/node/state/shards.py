@@ -27,7 +27,9 @@ from tenbridge.node.state.steady_clock import SteadyClock
 from tenbridge.protocol.configuration import ReplicaState
 from tenbridge.protocol.data_loss import EntryId, PositionReport
 from tenbridge.protocol.feature_levels import require_finalised_level
+from tenbridge.protocol.forwarding import PROBE_LEADER
 from tenbridge.protocol.generations import GENERATION_DURATION_MS, get_generation
+from tenbridge.protocol.method import Empty
 from tenbridge.protocol.policy import SitePolicy
 from tenbridge.protocol.site import REPLICATE
 from tenbridge.protocol.versions import RolloutRecord, Signed
@@ -288,6 +290,7 @@ class LocalShards:
                 # If every replica is quarantined, the shard must stay unavailable and not start empty.
                 replica.log.require_nonempty_log()
         network.register_callback(REPLICATE, self._receive_payload)
+        network.register_callback(PROBE_LEADER, self._answer_probe)
         network.watch_sender_clocks(self.host.observe_clock)
         self._follow_placement()
         self._site.watch_placement(self._follow_placement)
@@ -420,6 +423,10 @@ class LocalShards:
             self.host.receive(call.caller.name, payload)
         else:
             self.generation.answer_peer(call.caller.name, generation)
+
+    def _answer_probe(self, call: IncomingCall, shard: int) -> None:
+        self.get_replica(shard).require_leadership()
+        call.reply(Empty())
 
     def _handle_control_change(self, state: ShardState) -> None:
         self.learn_policy(state.control.access.policy)

@@ -5,11 +5,12 @@ from types import SimpleNamespace
 
 import pytest
 
-from tenbridge.errors import NotLeaderError
+from tenbridge.errors import NotLeaderError, UnsupportedMethodError
 from tenbridge.node.state.backlog import MAX_BACKLOG_WAIT_S
 from tenbridge.protocol.documents import PUT_DOCUMENTS, Document, PutReply, PutRequest
+from tenbridge.protocol.forwarding import PROBE_LEADER
+from tenbridge.protocol.method import Empty
 from tenbridge.transport import site_client
-from tests.known_issues.support import KnownIssueError, detect_known_issue
 from tests.simulation.rollout_consortium import read_time, run_in_virtual_time
 
 REQUEST = PutRequest(0, b"key", [Document(str(index), "x" * 600) for index in range(500)])
@@ -17,15 +18,21 @@ ELECTION_DURATION_S = 0.9
 
 
 class ScriptedPeer:
-    """`get_response` returns the delay and the result of a call."""
+    """`get_response` returns the delay and the result of a put. `call_count` omits the probes."""
 
-    def __init__(self, name, get_response, is_silent=False):
+    def __init__(self, name, get_response, is_silent=False, serves_probes=True):
         self.name, self._get_response, self.call_count = name, get_response, 0
+        self._serves_probes = serves_probes
         self.detect_silence = lambda: is_silent
 
     def start_call(self, method, body, timeout_s, callback):
-        self.call_count += 1
         delay_s, result = self._get_response()
+        if method is not PROBE_LEADER:
+            self.call_count += 1
+        elif not self._serves_probes:
+            delay_s, result = 0, UnsupportedMethodError("release 0.2.0")
+        elif isinstance(result, PutReply):
+            result = Empty()
         return asyncio.get_running_loop().call_later(delay_s, callback, result)
 
     def cancel_call(self, timer):
@@ -44,8 +51,11 @@ async def measure_put_duration(peers):
     return read_time() - start_time
 
 
-@pytest.mark.xfail(reason="the wait grows with the request's size", raises=KnownIssueError, strict=True)
-def test_put_reaches_the_successor_of_a_silent_leader_soon_after_its_election():
+@pytest.mark.parametrize(
+    ("serves_probes", "max_duration_s"),
+    [(True, ELECTION_DURATION_S + site_client.HEDGE_DELAY_S), (False, 4)],
+)
+def test_put_reaches_the_successor_of_a_silent_leader_soon_after_its_election(serves_probes, max_duration_s):
     async def run_put():
         election_time = read_time() + ELECTION_DURATION_S
 
@@ -53,14 +63,12 @@ def test_put_reaches_the_successor_of_a_silent_leader_soon_after_its_election():
             return 0, PutReply(1) if read_time() >= election_time else NotLeaderError("no leader")
 
         silent_leader = ScriptedPeer("first", lambda: (1_000, PutReply(1)), is_silent=True)
-        return await measure_put_duration([silent_leader, ScriptedPeer("second", get_successor_response)])
+        successor = ScriptedPeer("second", get_successor_response, serves_probes=serves_probes)
+        return await measure_put_duration([silent_leader, successor])
 
-    duration_s = run_in_virtual_time(run_put())
-    with detect_known_issue():
-        assert duration_s < ELECTION_DURATION_S + site_client.HEDGE_DELAY_S
+    assert run_in_virtual_time(run_put()) < max_duration_s
 
 
-@pytest.mark.xfail(reason="each retry sends the whole body", raises=KnownIssueError, strict=True)
 def test_paced_put_is_sent_to_each_follower_at_most_once():
     leader = ScriptedPeer("leader", lambda: (MAX_BACKLOG_WAIT_S, PutReply(1)))
     followers = [
@@ -68,5 +76,4 @@ def test_paced_put_is_sent_to_each_follower_at_most_once():
     ]
     run_in_virtual_time(measure_put_duration([leader, *followers]))
     assert leader.call_count == 1
-    with detect_known_issue():
-        assert max(follower.call_count for follower in followers) <= 1
+    assert max(follower.call_count for follower in followers) <= 1
