@@ -1,13 +1,14 @@
 """Valid searches that are refused, or that misread a spelling."""
 
-import random
 from itertools import product
 
 import numpy as np
 import pytest
 
 from tenbridge.errors import LimitExceededError
-from tenbridge.node.state.backlog import MAX_BUSY_BACKLOG_BYTES
+from tenbridge.node.state.backlog import MAX_ENTRY_COST, MAX_NODE_BACKLOG_BYTES
+from tenbridge.protocol.chunk_ids import get_record_chunk_id
+from tenbridge.protocol.documents import Document
 from tenbridge.terms.names import encode_names, match_names
 from tests.index.support import IndexedShards, create_vectors, normalize_rows
 from tests.known_issues.support import SETTINGS, SINGLE_NODE, KnownIssueError, detect_known_issue
@@ -16,20 +17,12 @@ from tests.terms.test_readings import HIT, MISS, classify_term
 from tests.training.test_vocabulary import create_random_words
 
 
-@pytest.mark.xfail(reason="the backlog is limited by its text's size", raises=KnownIssueError, strict=True)
-def test_admitted_backlog_of_numbers_needs_no_more_indexing_than_one_of_prose(tmp_path):
-    """A term search first indexes the backlog of all the node's shards."""
-
-    def measure_index_bytes(name, words):
-        shard, generator = TermShard(tmp_path / name), random.Random(1)
-        while shard.terms.count_backlog_bytes() < MAX_BUSY_BACKLOG_BYTES:
-            shard.put_text(" ".join(generator.choices(words, k=250)), document_id=str(shard.rows.row_count))
-        return sum(map(len, shard.terms.get_view().get_segments()))
-
-    prose_bytes = measure_index_bytes("prose", create_random_words(30_000, seed=1))
-    number_bytes = measure_index_bytes("numbers", list(map(str, range(100_000))))
+@pytest.mark.xfail(reason="an entry holds whole records", raises=KnownIssueError, strict=True)
+def test_largest_record_of_numbers_is_indexed_in_steps_of_bounded_cost(tmp_path):
+    shard, text = TermShard(tmp_path), "12 34 56 78 " * 20_000
+    shard.put_documents([Document(get_record_chunk_id("a", index), text) for index in range(32)])
     with detect_known_issue():
-        assert number_bytes <= 2 * prose_bytes
+        assert shard.terms.count_backlog_bytes() <= MAX_NODE_BACKLOG_BYTES + MAX_ENTRY_COST
 
 
 @pytest.mark.xfail(reason="any word may be a title, or a further name", raises=AssertionError, strict=True)

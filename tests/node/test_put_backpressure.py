@@ -1,4 +1,5 @@
 import asyncio
+import random
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, MagicMock, Mock
 
@@ -12,6 +13,8 @@ from tenbridge.protocol.documents import Document, PutRequest
 from tenbridge.protocol.write_keys import WriteOrigin
 from tests.simulation.rollout_consortium import read_time, run_in_virtual_time
 from tests.support.async_waiting import wait_until
+from tests.terms.support import TermShard
+from tests.training.test_vocabulary import create_random_words
 
 
 def test_puts_wait_for_the_term_index_up_to_a_size_limit(monkeypatch):
@@ -250,3 +253,17 @@ def test_overdue_puts_pass_together_only_without_searches_or_progress(
     byte_counts = [backlog.MAX_NODE_BACKLOG_BYTES] * 25
     times = measure_admission_times(monkeypatch, byte_counts, duration_s, search_rate)
     assert max(times) >= 24 if is_held else max(times) < backlog.MAX_BACKLOG_WAIT_S + 1
+
+
+def test_admitted_backlog_of_numbers_needs_no_more_indexing_than_one_of_prose(tmp_path):
+    """A term search first indexes the backlog of all the node's shards."""
+
+    def measure_index_bytes(name, words):
+        shard, generator = TermShard(tmp_path / name), random.Random(1)
+        while shard.terms.count_backlog_bytes() < backlog.MAX_BUSY_BACKLOG_BYTES:
+            shard.put_text(" ".join(generator.choices(words, k=250)), document_id=str(shard.rows.row_count))
+        return sum(map(len, shard.terms.get_view().get_segments()))
+
+    prose_bytes = measure_index_bytes("prose", create_random_words(30_000, seed=1))
+    number_bytes = measure_index_bytes("numbers", list(map(str, range(100_000))))
+    assert number_bytes <= 2 * prose_bytes

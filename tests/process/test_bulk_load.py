@@ -45,4 +45,4 @@ def test_split_put_of_numbers_is_saved_completely_and_only_once(start_cluster):
     assert send_body() == {"acknowledged": 200, "errors": []}
     loader.delete_document("199")
     assert send_body() == {"acknowledged": 200, "errors": []}
-    assert {each.id for each in loader.list_documents()} == texts.keys() - {"199"}
+    assert {each.id for each in loader.list_documents().documents} == texts.keys() - {"199"}

@@ -13,6 +13,8 @@ from tenbridge.protocol.documents import Document
 # A put of one document up to this cost is not paced.
 MAX_UNPACED_COST = 16 * 1024
 _WINDOW_BYTES = 256
+# Indexing this much takes less time than the fixed cost of a put, whatever it holds.
+_MAX_UNREAD_BYTES = 512
 # Each run of digit groups is a key, so a window's cost grows with the square of its group count,
 # until the runs reach their length limit.
 _MAX_COSTLY_GROUPS = 76
@@ -20,6 +22,8 @@ _MAX_COSTLY_GROUPS = 76
 
 def estimate_indexing_cost(contents: Iterable[bytes]) -> int:
     content = b"".join(contents)
+    if len(content) <= _MAX_UNREAD_BYTES:
+        return len(content)
     padded = np.frombuffer(b" " + content + b" " * (-len(content) % _WINDOW_BYTES), np.uint8)
     is_digit = padded - ord("0") < 10
     is_group_start = (is_digit[1:] > is_digit[:-1]).view(np.uint8).reshape(-1, _WINDOW_BYTES)

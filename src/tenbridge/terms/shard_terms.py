@@ -12,6 +12,7 @@ from typing import Protocol
 from tenbridge.errors import CorruptionError, UnavailableError
 from tenbridge.files import list_matching_paths, remove_temporary_files
 from tenbridge.index.bitmaps import count_set_bits
+from tenbridge.protocol.indexing_cost import estimate_indexing_cost
 from tenbridge.protocol.policy import ShareFilter
 from tenbridge.storage.document_store import DocumentReader
 from tenbridge.storage.rows import RowSnapshot
@@ -140,8 +141,9 @@ class ShardTerms:
         self.on_change: Callable[[], None] = lambda: None
         self._view = TermView(())
         self._stop = 0
-        self._held_parts: set[PendingRows] = set()
-        self._held_bytes = 0
+        # The indexing cost of each part whose records are in memory.
+        self._held_parts: dict[PendingRows, int] = {}
+        self._held_bytes = self._held_cost = 0
         # Those of the last part, while further puts may join it.
         self._shared_records: Sequence[bytes] = ()
         self._index_bytes_per_row = 0.0
@@ -171,17 +173,18 @@ class ShardTerms:
             return
         self._cover_stored_rows(start)
         part_records, parts = records[start - first_row :], self._view.parts
-        byte_count = sum(map(len, part_records))
+        byte_count, cost = sum(map(len, part_records)), estimate_indexing_cost(part_records)
         self._held_bytes += byte_count
+        self._held_cost += cost
         if (
             self._shared_records
             and byte_count + (last := self._view.pending_parts[-1]).byte_count <= MAX_SHARED_PART_BYTES
         ):
-            self._held_parts.remove(last)
+            cost += self._held_parts.pop(last)
             part_records, parts = [*self._shared_records, *part_records], parts[:-1]
             start, byte_count = last.start, byte_count + last.byte_count
         part = PendingRows(start, stop, byte_count, lambda: (range(start, stop), part_records))
-        self._held_parts.add(part)
+        self._held_parts[part] = cost
         self._view, self._stop, self._shared_records = TermView((*parts, part)), stop, part_records
 
     def is_falling_behind(self) -> bool:
@@ -192,8 +195,8 @@ class ShardTerms:
         return row_count * self._index_bytes_per_row > MAX_BACKLOG_BYTES and self.is_build_due()
 
     def count_backlog_bytes(self) -> int:
-        """Return the size of the new rows that await a job, unless this replica rebuilds its index."""
-        return self._held_bytes if self._view.is_searchable and self.is_build_due() else 0
+        """Return the cost of the new rows that await a job, unless this replica rebuilds its index."""
+        return self._held_cost if self._view.is_searchable and self.is_build_due() else 0
 
     def is_build_due(self) -> bool:
         return self._view.has_stored_rows or self._view.pending_bytes >= MIN_JOB_BYTES
@@ -281,7 +284,9 @@ class ShardTerms:
                 if isinstance(part, StoredRows):
                     part.estimate_size(self.stored_bytes_per_row)
         self._view = TermView((*before, segment, *after))
-        self._held_parts.difference_update(replaced)
+        for part in self._held_parts.keys() & replaced:
+            del self._held_parts[part]
+        self._held_cost = sum(self._held_parts.values())
         self._held_bytes = sum(part.byte_count for part in self._held_parts)
         self.on_change()
         return replaced
