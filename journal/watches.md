@@ -122,7 +122,7 @@ Keeping the filter, and indexing up to 16 new rows by themselves, gives 4.4 ms. 
 
 ## Left
 
-- An erasure between a write and the next poll removes the evidence, also the one that follows a replica's move or new copy. That is a known issue. That pass could spare young versions, but must still remove all that a receipt or the deadline covers.
+- An erasure [waits for the next polls](bugs/erasure-precedes-watch-poll.md), but removes the evidence that a delayed watch needs. That is a known issue.
 - A share filter or released field that hides an old match and shows it again gives no event.
 
 ## Polling as implemented

@@ -128,6 +128,7 @@ One file per bug, with its cause, fix and test.
 - [An erasure ended a node whose disk was nearly full](erasure-fills-disk.md)
 - [An erasure hid an overwritten match from a running search](erasure-hides-match.md)
 - [Erasure left training queries and ids](erasure-leaves-ids-and-queries.md)
+- [An erasure just after a write lost a watch's event](erasure-precedes-watch-poll.md)
 - [A receipt outlived a copy of an unerased database](erasure-receipt-after-snapshot.md)
 - [A receipt was issued while a training sample held the text](erasure-receipt-during-round.md)
 - [An erasure waited for a rollback's whole backfill](erasure-waits-for-rollback.md)
@@ -191,6 +192,7 @@ One file per bug, with its cause, fix and test.
 - [An intact node is suspended after the upgrade](intact-node-suspended-after-upgrade.md)
 - [A filter value with an invisible character missed without a notice](invisible-character-in-filter-value.md)
 - [Numbers that a document joins to other digits missed silently, or matched wrongly](joined-numbers-miss-silently.md)
+- [A joining bank's documents gave no events](joining-bank-gives-no-events.md)
 - [A named field that no JSON line had was ignored](jsonl-ignores-absent-column.md)
 - [A deleted document was reported as kept](kept-document-is-deleted.md)
 - [A killed worker leaves its link directory](killed-worker-leaves-link-directory.md)

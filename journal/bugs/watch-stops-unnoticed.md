@@ -11,3 +11,8 @@
 **Cost.** Creating a watch with a filter costs one search. While a bank is down for all gateways, the poller changes up to once per gateway and 15 minutes.
 
 **Tests.** `test_creation_gives_the_notices_of_a_search`, `test_admin_lists_and_deletes_the_watches_of_a_user`, `test_new_gateway_kit_has_the_settings_that_gateways_share`, `test_webhook_gets_signed_events_after_failures`, `tests/watches/test_time_sources.py`.
+
+## Stored watches with a wildcard
+
+Only a creation refused a `*`, so a watch that 0.2.0 had stored stayed `current`. It is now `delayed` as `incompatible` at every bank, with a notice. It keeps giving events for the word without the `*`.
+The cost is one more decoding of each listed search. `tests/watches/test_status.py` tests it.

@@ -40,3 +40,5 @@ TRANSFER_CHUNK_BYTES = 256 * 1024
 # A build never takes the last of the disk from the log and the document store.
 RESERVED_DISK_BYTES = 256 * 1024 * 1024
 MAX_LEXICAL_WEIGHT = 32
+# The promised time from a write to a watch's event.
+MAX_EVENT_DELAY_S = 60

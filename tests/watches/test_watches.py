@@ -411,6 +411,18 @@ def test_admin_lists_and_deletes_the_watches_of_a_user(cluster, analyst):
     assert analyst.list_watches() == []
 
 
+def test_erasure_directly_after_a_renewed_match_loses_no_event(cluster, analyst, north, north_admin):
+    """The poll interval is one second, so without a delay most of these erasures precede the next poll."""
+    ids = [f"renewed-{index}" for index in range(3)]
+    north.put_documents({"id": each, "text": "garnishment"} for each in ids)
+    watch = create_watch(analyst, terms=["garnishment"])
+    for document_id in ids:
+        north.put_document(document_id, "settled")
+        north.put_document(document_id, "garnishment")
+        north_admin.erase_deleted_documents()
+    expect_events(cluster, analyst, watch, "garnishment", [(NORTH, each) for each in ids], [NORTH])
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the replaced text is erased")
 def test_rewrite_and_erasure_before_a_late_baseline_give_no_event(cluster, analyst, north, north_admin):
     north.put_document("rewritten", "overdue")

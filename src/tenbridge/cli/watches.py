@@ -11,15 +11,13 @@ from tenbridge.cli.connection import Connection, JsonFlag, add_connection_option
 from tenbridge.cli.output import print_diagnostic, print_json, print_table, print_text
 from tenbridge.cli.search import ExcludeOption, FilterOption, TermsOption
 from tenbridge.cli.search_options import SitesOption, parse_filter
+from tenbridge.limits import MAX_EVENT_DELAY_S
 from tenbridge.terms.syntax import find_quoted_phrases
 
 if TYPE_CHECKING:
     from tenbridge.protocol.watch_api import Watch, WatchEvent
 
 app = typer.Typer(help="Learn when any site adds a document that matches a search.", no_args_is_help=True)
-
-# A shorter delay is within the promised time of an event.
-MAX_DELAY_S = 60
 
 UserOption = Annotated[str | None, typer.Option(help="As admin, list the watches of this user.")]
 
@@ -72,6 +70,9 @@ def list_watches(connection: Connection, user: UserOption = None, as_json: JsonF
         print_json(watches)
     else:
         _print_watches(watches)
+    for watch in watches:
+        for notice in watch.notices:
+            print_diagnostic(f"NOTICE: {watch.watch_id}: {notice.detail}")
     _check_delays(watches)
 
 
@@ -116,7 +117,10 @@ def list_events(
 
 def _check_delays(watches: "list[Watch]") -> None:
     watch_counts = Counter(
-        (each.site, each.reason) for watch in watches for each in watch.delays if each.delay_s >= MAX_DELAY_S
+        (each.site, each.reason)
+        for watch in watches
+        for each in watch.delays
+        if each.delay_s >= MAX_EVENT_DELAY_S
     )
     for (site, reason), count in sorted(watch_counts.items()):
         print_diagnostic(

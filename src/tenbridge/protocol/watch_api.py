@@ -32,7 +32,7 @@ class WatchDelay(Struct, frozen=True, gc=False):
 class Watch(Struct, frozen=True):
     """`created_at` is in seconds since the epoch. A watch is `delayed` while it has `delays`.
 
-    Only the response to its creation has `notices`, which are those of the same search.
+    The response to its creation has the `notices` of the same search. Later, one says why to replace it.
     """
 
     watch_id: str

@@ -38,9 +38,21 @@ BASELINE_WAIT_S, FAILING_BASELINE_WAIT_S = 4.0, 0.5
 # A later baseline takes the writes from this long before the end of that wait as new. It covers the errors of
 # the conversion between the sites' clocks.
 CLOCK_MARGIN_S = 0.25
+# Each site then receives about four polls a second, whatever the size of the consortium.
+POLL_INTERVAL_S_PER_MEMBER = 0.25
+MIN_POLL_INTERVAL_S, MAX_POLL_INTERVAL_S = 1.0, 15.0
+MEMBER_DIGEST_BYTES = 4
 _MAX_UPLOAD_BYTES = 4 * 1024 * 1024
 
 _Number = Annotated[int, Meta(ge=0, le=2**62)]
+
+
+def compute_poll_interval(member_count: int) -> float:
+    return min(max(POLL_INTERVAL_S_PER_MEMBER * member_count, MIN_POLL_INTERVAL_S), MAX_POLL_INTERVAL_S)
+
+
+def hash_member(site: str) -> bytes:
+    return hashlib.blake2b(site.encode(), digest_size=MEMBER_DIGEST_BYTES).digest()
 
 
 def hash_record(document_id: str) -> bytes:
@@ -65,7 +77,7 @@ class StoredWatch(Struct, frozen=True, kw_only=True, gc=False):
 
     `query_bytes` is the size of its `WatchQuery`. The shard assigns ascending numbers, and skips some after
     a large query, which bounds the size of a page. `created_at` is a Unix time. At feature level 1 it is
-    the steady time too.
+    the steady time too. `member_digests` joins the `hash_member` values of the members at that time.
     """
 
     watch_id: str
@@ -79,6 +91,7 @@ class StoredWatch(Struct, frozen=True, kw_only=True, gc=False):
     created_at: float = 0.0
     failing_sites: frozenset[str] = frozenset()
     steady_created_at: Annotated[float | None, gate_field(2)] = None
+    member_digests: Annotated[bytes | None, gate_field(2)] = None
 
     @property
     def creation_time(self) -> float:
@@ -90,6 +103,13 @@ class StoredWatch(Struct, frozen=True, kw_only=True, gc=False):
 
     def get_baseline_wait(self, site: str) -> float:
         return FAILING_BASELINE_WAIT_S if site in self.failing_sites else BASELINE_WAIT_S
+
+    def precedes_member(self, site: str) -> bool:
+        """Return whether `site` is known to have joined the consortium after the creation."""
+        digest, digests = hash_member(site), self.member_digests
+        return digests is not None and not any(
+            digests.startswith(digest, start) for start in range(0, len(digests), MEMBER_DIGEST_BYTES)
+        )
 
     def is_in_lane(self, lane: Lane) -> bool:
         return lane.has_purpose == self.has_purpose and (self.sites is None or lane.site in self.sites)

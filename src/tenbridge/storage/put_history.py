@@ -100,6 +100,14 @@ def find_first_row(store: DocumentStore, min_time_ms: int) -> int | None:
     return None
 
 
+def find_last_overwrite_time(store: DocumentStore, min_time_ms: int) -> int:
+    """Return the time of the last put that has replaced a version, or `min_time_ms`. Thread-safe."""
+    if (row := find_first_row(store, min_time_ms)) is None:
+        return min_time_ms
+    puts = (_decode_put(value) for _, value in store.scan_items(_PUT, row.to_bytes(8)))
+    return max([min_time_ms, *(put.time_ms for put in puts if put.replaced_rows)])
+
+
 def find_last_time(store: DocumentStore, min_time_ms: int) -> int:
     """Return `min_time_ms`, or the time of the last put if a leader's clock has made that later."""
     keys = (key for key, _ in store.scan_items(_WRITE_TIME, min_time_ms.to_bytes(8)))

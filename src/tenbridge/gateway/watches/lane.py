@@ -49,6 +49,7 @@ from tenbridge.protocol.watches import (
     SiteScanRequest,
     StoredWatch,
     call_with_pages,
+    compute_poll_interval,
     encode_baseline,
     hash_record,
 )
@@ -59,9 +60,6 @@ logger = logging.getLogger(__name__)
 CALL_TIMEOUT_S = 10.0
 # Replaces it while no node of the site is connected, so that an outage shows soon.
 CONNECT_TIMEOUT_S = 1.5
-# Each site then receives about four polls a second, whatever the size of the consortium.
-POLL_INTERVAL_S_PER_MEMBER = 0.25
-MIN_POLL_INTERVAL_S, MAX_POLL_INTERVAL_S = 1.0, 15.0
 # A new poller repeats the scans since the last commit.
 POSITION_COMMIT_INTERVAL_S = 30.0
 
@@ -111,10 +109,6 @@ class _Baseline:
     digests: defaultdict[int, set[bytes]] = field(default_factory=lambda: defaultdict(set))
     broad_numbers: set[int] = field(default_factory=set)
     new_matches: list[Match] = field(default_factory=list)
-
-
-def compute_poll_interval(member_count: int) -> float:
-    return min(max(POLL_INTERVAL_S_PER_MEMBER * member_count, MIN_POLL_INTERVAL_S), MAX_POLL_INTERVAL_S)
 
 
 def _create_page(watches: Collection[CompiledWatch]) -> _Pages:
@@ -260,7 +254,7 @@ class LanePoller:
                 if number not in baseline.broad_numbers
             }
             scan = await self._scan_site(baseline.page, baseline.position, start_times_ms)
-            _extend_baseline(baseline, scan, list(start_times_ms))
+            _extend_baseline(baseline, scan, list(start_times_ms), self.report.lane.site)
             if owner in self._pending_by_owner:
                 self._baselines[owner] = baseline
         await self._commit_matches(baseline.new_matches)
@@ -354,12 +348,13 @@ class LanePoller:
         await network.get_site(network.identity.site).call_leader(0, UPDATE_LANE, update, CALL_TIMEOUT_S)
 
 
-def _extend_baseline(baseline: _Baseline, scan: SiteScan, numbers: list[int]) -> None:
-    """`numbers` are the watches that the scan was asked for."""
+def _extend_baseline(baseline: _Baseline, scan: SiteScan, numbers: list[int], site: str) -> None:
+    """`numbers` are the watches that the scan was asked for. All matches of a later member are new."""
+    older_numbers = {key for key, each in baseline.watches.items() if each.stored.precedes_member(site)}
     if refused_numbers := numbers[max(1, len(numbers) - scan.refused_count) :]:
         baseline.watches = {key: each for key, each in baseline.watches.items() if key < refused_numbers[0]}
     for match in scan.matches:
-        if match.is_new:
+        if match.is_new or match.number in older_numbers:
             baseline.new_matches.append(match)
         else:
             baseline.digests[match.number].add(hash_record(match.document_id))

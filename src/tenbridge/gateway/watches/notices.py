@@ -3,10 +3,13 @@
 import reprlib
 from collections.abc import Awaitable, Callable
 
+import msgspec
 from msgspec.structs import replace
 
 from tenbridge.errors import InvalidRequestError, TenbridgeError
 from tenbridge.protocol.api import Notice, SearchRequest, SearchResponse
+from tenbridge.protocol.watch_api import WatchedSearch
+from tenbridge.protocol.watches import StoredWatch
 from tenbridge.terms.filters import list_conditions
 from tenbridge.terms.notices import explain_identifiers, explain_search, explain_unmatched_identifiers
 from tenbridge.terms.syntax import has_wildcard
@@ -25,6 +28,18 @@ def reject_wildcards(search: SearchRequest) -> None:
             raise InvalidRequestError(
                 f"{reprlib.repr(text)} has a '*', which is no wildcard; create one watch per whole word"
             )
+
+
+def explain_stored_wildcard(watch: StoredWatch) -> Notice | None:
+    """Release 0.2.0 accepted such watches."""
+    try:
+        reject_wildcards(msgspec.json.decode(watch.search, type=WatchedSearch))
+    except InvalidRequestError as error:
+        return Notice("wildcard_ignored", f"Replace this watch: {error.detail}")
+    except msgspec.ValidationError:
+        # The poller skips it, so it is delayed anyway.
+        pass
+    return None
 
 
 async def list_notices(

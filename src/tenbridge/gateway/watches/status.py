@@ -4,9 +4,16 @@ from collections.abc import Sequence
 
 import msgspec
 
-from tenbridge.gateway.watches.lane import compute_poll_interval
+from tenbridge.gateway.watches.notices import explain_stored_wildcard
 from tenbridge.protocol.watch_api import DelayReason, Watch, WatchDelay
-from tenbridge.protocol.watches import Lane, LaneProgress, LaneReport, StoredWatch, WatchPage
+from tenbridge.protocol.watches import (
+    Lane,
+    LaneProgress,
+    LaneReport,
+    StoredWatch,
+    WatchPage,
+    compute_poll_interval,
+)
 
 # A site whose poll is overdue by this much counts as delayed, although no call has failed yet.
 MAX_OVERDUE_S = 8.0
@@ -39,6 +46,10 @@ def _describe_watch(
         WatchDelay(site, "unreachable", round(now - watch.creation_time, 1)) for site in former_members
     ]
     search = msgspec.json.decode(watch.search)
+    if notice := explain_stored_wildcard(watch):
+        sites = [progress.lane.site for progress, _ in lanes if watch.is_in_lane(progress.lane)]
+        delays = [WatchDelay(site, "incompatible", round(now - watch.creation_time, 1)) for site in sites]
+        return Watch(watch.watch_id, search, watch.created_at, "delayed", delays, [notice])
     return Watch(watch.watch_id, search, watch.created_at, "delayed" if delays else "current", delays)
 
 

@@ -16,6 +16,7 @@ from tenbridge.audit.log import AuditLog
 from tenbridge.clock import read_clock
 from tenbridge.errors import OverloadedError, TenbridgeError, UnavailableError
 from tenbridge.files import write_atomically
+from tenbridge.node.maintenance.erasure_delay import wait_for_watches
 from tenbridge.node.maintenance.erasure_pass import Eraser, ErasureMark
 from tenbridge.node.maintenance.erasure_references import ReferenceEraser
 from tenbridge.node.maintenance.hosting import ShardHosting
@@ -80,6 +81,7 @@ class ErasureService:
         deadline_s: float,
         tasks: TaskSet,
     ) -> None:
+        self._network = network
         self._name = network.identity.name
         self._shards = shards
         self._hosting = hosting
@@ -215,7 +217,7 @@ class ErasureService:
             # Another pass follows once it has caught up.
             waiting = []
         try:
-            marks, replicas = await self._eraser.run_pass(self._state.marks)
+            marks, replicas = await self._eraser.run_pass(self._state.marks, self._wait_for_watches)
             scheduled_at = started_at if is_scheduled else self._state.scheduled_at
             if is_covered:
                 state = _ErasureState(scheduled_at, marks, covered_at=started_at)
@@ -233,6 +235,10 @@ class ErasureService:
         await self._audit.persist_records(is_deferrable=True)
         for erasure in waiting:
             erasure.receipt.set_result(NodeReceipt(self._name, started_at, time.time(), replicas))
+
+    async def _wait_for_watches(self) -> None:
+        member_count = len(self._network.consortium.sites)
+        await wait_for_watches(self._shards, member_count, self._interval_s, lambda: self._eraser.is_urgent)
 
     async def _check_filled_replicas(self) -> None:
         """Make a pass due for each replica that was empty, and has copied dead rows or their log entries."""

@@ -5,7 +5,7 @@ import contextlib
 import math
 import shutil
 from collections import Counter
-from collections.abc import AsyncIterator, Callable, Iterable, Mapping
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping
 from dataclasses import dataclass, replace
 from itertools import islice
 from pathlib import Path
@@ -119,7 +119,7 @@ class Eraser:
         return any(index.has_outdated_segment for index in self._shards.indexes.values())
 
     async def run_pass(
-        self, marks: Mapping[int, ErasureMark]
+        self, marks: Mapping[int, ErasureMark], wait_for_watches: Callable[[], Awaitable[None]]
     ) -> tuple[dict[int, ErasureMark], list[ErasedReplica]]:
         """Erase the rows that have died since `marks`, and return the new marks."""
         targets = [
@@ -133,6 +133,8 @@ class Eraser:
         self.step = "truncating the shard logs, which waits for lagging replicas"
         await asyncio.gather(*(target.replica.log.truncate_log() for target in targets))
         if changed := [target for target in targets if target.store.has_removals(target.start_index)]:
+            self.step = "waiting for the watches to read the overwritten texts"
+            await wait_for_watches()
             await self._wait_for_disk_space(changed)
             for target in changed:
                 await self._erase_ids(target)
@@ -256,11 +258,13 @@ class Eraser:
             await asyncio.to_thread(index.free_dead_rows, target.replica.shard, target.replica.rows)
 
     async def _scan_dead_rows(self, target: _Target, rows_per_turn: int) -> AsyncIterator[NDArray[np.int64]]:
-        """Yield ascending slices, with a pause after each."""
+        """Yield ascending slices, with a pause after each. Watches may need the rows that died later."""
         start_index = target.start_index
-        while start_index <= target.mark.log_index and (
-            entries := list(islice(target.store.scan_dead_rows(start_index), ENTRIES_PER_READ))
-        ):
+        while entries := [
+            (index, rows)
+            for index, rows in islice(target.store.scan_dead_rows(start_index), ENTRIES_PER_READ)
+            if index <= target.mark.log_index
+        ]:
             start_index = entries[-1][0] + 1
             rows = np.sort(np.concatenate([rows for _, rows in entries]))
             for start in range(0, len(rows), rows_per_turn):

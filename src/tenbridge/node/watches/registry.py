@@ -30,6 +30,7 @@ from tenbridge.protocol.watches import (
     WatchDeletionRequest,
     WatchPage,
     WatchPageQuery,
+    hash_member,
 )
 from tenbridge.service import TaskSet
 from tenbridge.storage.commands import (
@@ -98,7 +99,9 @@ class WatchRegistry:
         clock = self._shards.clock
         watch = replace(watch, created_at=clock.read_wall_time(), failing_sites=failing_sites)
         if self._replica.state.store.feature_level >= EXCHANGE_CLOCKS.since_level:
-            watch = replace(watch, steady_created_at=clock.read_time())
+            # A watch can name only members, also one that its gateway has loaded before this node.
+            member_digests = b"".join(map(hash_member, watch.sites or (lane.site for lane in lanes)))
+            watch = replace(watch, steady_created_at=clock.read_time(), member_digests=member_digests)
         number = await self._commit_command(caller, AddWatchCommand(watch))
         # A retry waits as long as the first attempt would have.
         watch, start_time = self._store.watches.get(number, watch), read_clock()

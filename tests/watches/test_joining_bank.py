@@ -1,18 +1,15 @@
 """A watch, and a bank that joins with documents that are older than it."""
 
-import pytest
-
 from tenbridge import Client
 from tenbridge.cluster import provisioning
 from tenbridge.cluster.ports import PortReservation
-from tests.known_issues.support import SINGLE_NODE, KnownIssueError, detect_known_issue
+from tests.known_issues.support import SINGLE_NODE
 from tests.operations.support import SETTINGS, open_organisation, publish_entries, reload_processes
 from tests.operations.test_membership import describe_site, run_site
 from tests.support import wait_until
 from tests.watches.support import create_watch, get_delays, list_events
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="a watch does not record who was a member")
 def test_documents_of_a_joining_bank_give_events(start_cluster):
     cluster = start_cluster(settings=SETTINGS, sites=2, **SINGLE_NODE)
     east, analyst = open_organisation(cluster, "east"), cluster.create_client()
@@ -29,5 +26,4 @@ def test_documents_of_a_joining_bank_give_events(start_cluster):
             reload_processes(cluster, cluster.list_names("node") + cluster.list_names("gateway"))
             wait_until(lambda: analyst.search("heron", terms=["heron"]).hits)
             wait_until(lambda: not get_delays(analyst, watch))
-            with detect_known_issue():
-                assert list_events(analyst, watch) == [("east", "older")]
+            assert list_events(analyst, watch) == [("east", "older")]
