@@ -65,7 +65,7 @@ class Node:
         tasks = Mock(spawn=lambda coroutine, _: asyncio.create_task(coroutine))
         self.backfill = Backfill(network, shards, embedder, Mock(is_due=lambda _: False), tasks)
 
-    async def embed_rows(self, replica, sha256, rows):
+    async def embed_rows(self, replica, sha256, rows, is_cancelled):
         async with self._worker_lock:
             for _ in range(self._turns_per_block):
                 await asyncio.sleep(0)

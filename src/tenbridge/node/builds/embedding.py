@@ -3,6 +3,7 @@
 import asyncio
 import math
 import shutil
+from collections.abc import Callable
 from contextlib import nullcontext
 from pathlib import Path
 
@@ -111,26 +112,33 @@ class RowEmbedder:
             raise VersionNotReadyError(f"this node has no index for sha256={sha256}")
         return index
 
-    async def embed_rows(self, replica: ShardReplica, sha256: str, rows: NDArray[np.int64]) -> None:
-        """Embed and store those of `rows` that are still live when their turn comes."""
+    async def embed_rows(
+        self, replica: ShardReplica, sha256: str, rows: NDArray[np.int64], is_cancelled: Callable[[], bool]
+    ) -> None:
+        """Embed and store those of `rows` that are still live at their turn, until `is_cancelled()`."""
         model_path = await self.fetch_weights(sha256)
         self._running_call_count += 1
         try:
             # No peer has delivered these rows, so no replica may be able to serve the active version.
             with self._worker.mark_urgent() if self._shards.is_active(sha256) else nullcontext():
-                await self._run_jobs(replica, sha256, model_path, rows)
+                await self._run_jobs(replica, sha256, model_path, rows, is_cancelled)
         finally:
             self._running_call_count -= 1
 
     async def _run_jobs(
-        self, replica: ShardReplica, sha256: str, model_path: Path, rows: NDArray[np.int64]
+        self,
+        replica: ShardReplica,
+        sha256: str,
+        model_path: Path,
+        rows: NDArray[np.int64],
+        is_cancelled: Callable[[], bool],
     ) -> None:
         if model_path not in self._configurations:
             self._configurations[model_path] = await asyncio.to_thread(_read_configuration, model_path)
         backbone_id = self._configurations[model_path].get("backbone_id")
         is_hashed = self._configurations[model_path].get("type") == hashed.ENCODER_TYPE
         max_row_count = MAX_JOB_ROWS if is_hashed else MAX_TRANSFORMER_JOB_ROWS
-        while len(rows):
+        while len(rows) and not is_cancelled():
             async with self._job_semaphore:
                 row_count = await self._wait_for_rate_limit(min(len(rows), max_row_count))
                 job_rows, rows = rows[:row_count], rows[row_count:]
