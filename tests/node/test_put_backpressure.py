@@ -108,6 +108,7 @@ def test_only_bulk_puts_wait_for_the_backlog_of_another_shard(monkeypatch):
     service._create_put_command = AsyncMock()
     monkeypatch.setattr(document_service, "prepare_key", AsyncMock())
     replica.state.store.read_result.return_value = None
+    replica.state.store.list_unfinished_ids.return_value = []
 
     async def run_puts():
         documents = [Document("a", "text"), Document("b", "text")]
@@ -210,6 +211,7 @@ def run_mocked_put(monkeypatch, request, level=2):
     replica.state.store.feature_level = level
     replica.terms.is_falling_behind.return_value = False
     replica.state.store.read_result.return_value = None
+    replica.state.store.list_unfinished_ids.return_value = []
     shards = Mock(get_replica=lambda _: replica, shard_count=1)
     service = document_service.DocumentService(
         Mock(), shards, Mock(), Mock(), Mock(), BackgroundBudget(), Mock()

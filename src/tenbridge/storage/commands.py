@@ -144,6 +144,14 @@ class AddPairsCommand(BaseCommand, tag=3):
     user_digest: _UserDigest = b""
 
 
+class UpdatePairsCommand(BaseCommand, tag=161):
+    """Continues the unfinished `PairUpdate`s of these ids by one page in all."""
+
+    since_level = 2
+
+    id_hashes: list[bytes]
+
+
 class AdvanceKeyEpochCommand(BaseCommand, tag=4):
     """Expires the idempotency keys of all epochs before `epoch - 1`.
 
@@ -456,6 +464,7 @@ Command = (
     | DeleteCommand
     | DeleteRowsCommand
     | AddPairsCommand
+    | UpdatePairsCommand
     | AdvanceKeyEpochCommand
     | AdvanceKeyClockCommand
     | FenceCommand

@@ -6,7 +6,7 @@ Changes collect in one batch, which `commit` writes atomically together with the
 import hashlib
 import struct
 from bisect import bisect_left
-from collections.abc import Callable, Container, Iterator, Mapping, Sequence
+from collections.abc import Callable, Container, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from functools import cache, partial
 from itertools import islice
@@ -15,7 +15,6 @@ from typing import Any, Protocol, TypeVar, cast
 from weakref import WeakSet
 
 import msgspec
-from msgspec.structs import replace
 from rocksdict import Rdict, WriteBatch
 
 from tenbridge.errors import ConfigurationError, CorruptionError
@@ -37,7 +36,15 @@ from tenbridge.storage.database import (
     translate_errors,
 )
 from tenbridge.storage.export import DatabaseExport
-from tenbridge.storage.hash_filter import HashFilter
+from tenbridge.storage.pair_updates import (
+    OUTDATED_PAIR,
+    PAIR,
+    PAIR_UPDATE,
+    REMOVED_PAIRS,
+    PairUpdate,
+    PairUpdater,
+    decode_pair,
+)
 from tenbridge.storage.read_snapshots import ReadSnapshots, RevocableSnapshot
 from tenbridge.storage.row_table import RowTable
 from tenbridge.storage.verification import verify_database
@@ -49,8 +56,6 @@ T = TypeVar("T")
 FORMAT_VERSION = 3
 # One for each index slot. The features of a further backbone replace those that were written longest ago.
 MAX_BACKBONE_COUNT = 2
-# A step of the pair filters costs a seek, which takes as long as reading this many keys.
-MIN_PAIR_FILTER_STEP_KEYS = 64
 PAIRS_PER_ERASURE_PAGE = 1_024
 
 CONFIGURATION_VALUE = "configuration"
@@ -59,9 +64,6 @@ _IDS = b"c"  # first row of a put -> ids of its rows, empty once erased
 _FEATURES = b"f"  # backbone id, live row -> int8 features of its text
 _RESULT = RESULT_PREFIX  # key epoch, idempotency key -> result, or {epoch of the write: result}
 _VALUE = b"m"  # name -> small value
-_OUTDATED_PAIR = b"o"  # hash of id, hash of query, hash of an overwritten text -> StoredPair
-_PAIR = b"p"  # hash of id, hash of query -> StoredPair
-_REMOVED_PAIRS = b"q"  # hash of an id whose pairs without a text hash a put has removed -> nothing
 _RECORD = b"r"  # live row, or one that `put_history.py` retains -> Document
 _ROW_TERM = b"s"  # first row that a term assigned -> that term
 _TOMBSTONE = b"u"  # digest of an id that a delete has named, known or not -> see `legacy_restore/origins.py`
@@ -77,7 +79,6 @@ _REVISIONS_PER_GENERATION = 100_000
 
 _pack_number = struct.Struct(">Q").pack
 _encode = msgspec.msgpack.Encoder().encode
-_decode_pair = msgspec.msgpack.Decoder(StoredPair).decode
 
 
 def _hash_key(key: bytes) -> bytes:
@@ -89,7 +90,7 @@ def _hash_text(record: bytes) -> bytes:
 
 
 def _get_pair_key(pair: TrainingPair) -> bytes:
-    return _PAIR + _hash_key(pair.document_id.encode()) + _hash_key(pair.query.encode())
+    return PAIR + _hash_key(pair.document_id.encode()) + _hash_key(pair.query.encode())
 
 
 def _get_tombstone_key(document_id: bytes) -> bytes:
@@ -264,11 +265,7 @@ class DocumentStore:
         self.has_restored_state = self.read_value("has_restored_state", bool, False)
         # The epoch in the stored keys of all new results, or 0 while that is the current epoch.
         self._result_epoch = self.read_value("result_epoch", int, 0)
-        # A seek reads a block of every level, so a write seeks only if its document may have pairs.
-        self._pair_filters = {
-            prefix: HashFilter(partial(scan_prefix, self._database, prefix))
-            for prefix in (_PAIR, _OUTDATED_PAIR)
-        }
+        self.pairs = PairUpdater(self._database, self.feature_level)
         self._feature_prefixes: list[bytes] = self.read_value("feature_prefixes", list[bytes], [])
         self._row_terms = [(0, 0)] + [
             (int.from_bytes(row), int.from_bytes(term))
@@ -284,6 +281,10 @@ class DocumentStore:
         self._retained_rows: set[int] = set()
 
     def commit(self, index: int, term: int) -> None:
+        for key, value in self.pairs.changes.items():
+            self.write_entry(key, value)
+        if self.pairs.has_removals:
+            self.record_removal()
         if self._dead_rows:
             self._batch.put(_DEAD_ROWS + _pack_number(index), _encode(self._dead_rows))
         self._batch.put(POSITION_KEY, _encode((index, term)))
@@ -291,6 +292,7 @@ class DocumentStore:
         self._batch = WriteBatch(raw_mode=True)
         self._values.update(self._new_values)
         self._new_values.clear()
+        self.pairs.start_entry(self.feature_level)
         self.applied_index, self.applied_term = index, term
         if self._new_ids or self._dead_rows:
             self._table.append_rows(self._new_ids)
@@ -370,13 +372,15 @@ class DocumentStore:
         """Also deletes the documents' training pairs. A restore passes the encoded `origin`."""
         origin = origin or _encode(self.applied_term)
         ids = list(dict.fromkeys(ids))
-        self._read_pair_keys(len(ids))
+        self.pairs.advance_filters(len(ids))
         for document_id, row in zip(ids, self._table.find_live_rows(ids), strict=True):
             self.write_tombstone(hash_document_id(document_id), origin)
             if row is not None:
                 self._remove_row(row)
-                for key in self._read_pairs(document_id):
-                    self._batch.delete(key)
+                self.pairs.start_update(
+                    _hash_key(document_id),
+                    PairUpdate(self.applied_index + 1, max_removed_row=row, is_deletion=True),
+                )
 
     def discard_rows(self, rows: Sequence[int]) -> None:
         """Remove live `rows` without leaving tombstones."""
@@ -385,8 +389,9 @@ class DocumentStore:
 
     def discard_references(self) -> None:
         """Remove all training pairs and tombstones."""
-        for prefix in (_PAIR, _OUTDATED_PAIR, _REMOVED_PAIRS, _TOMBSTONE):
+        for prefix in (PAIR, OUTDATED_PAIR, REMOVED_PAIRS, _TOMBSTONE, PAIR_UPDATE):
             self._batch.delete_range(prefix, bytes([prefix[0] + 1]))
+        self.pairs.unfinished_updates.clear()
         self.record_removal()
 
     def has_tombstones(self) -> bool:
@@ -397,40 +402,30 @@ class DocumentStore:
 
         The others stay until an erasure, because a repeated load may save an id's superseded text first.
         """
-        self._read_pair_keys(len(ids))
+        self.pairs.advance_filters(len(ids))
         last_records = dict(zip(ids, records, strict=True))
         rows = self._table.find_live_rows(list(last_records))
         for (document_id, record), row in zip(last_records.items(), rows, strict=True):
-            if row is None or not (pairs := self._read_pairs(document_id)):
-                continue
-            text_hash, read_text_hash = _hash_text(record), cache(self._read_text_hash)
-            for key, pair in pairs.items():
-                if not pair.text_hash and read_text_hash(row) != text_hash:
-                    pair = replace(pair, text_hash=read_text_hash(row))
-                    self._batch.put(_REMOVED_PAIRS + _hash_key(document_id), b"")
-                new_key = _get_pair_key(pair)
-                if pair.text_hash not in (b"", text_hash):
-                    new_key = _OUTDATED_PAIR + new_key[1:] + pair.text_hash
-                    pair = replace(pair, log_index=self.applied_index + 1)
-                if new_key != key:
-                    self._batch.delete(key)
-                    self._write_pair(new_key, pair)
+            if row is not None and self.pairs.has_pairs(id_hash := _hash_key(document_id)):
+                update = PairUpdate(self.applied_index + 1, _hash_text(record), self._read_text_hash(row))
+                if update.text_hash != update.first_text_hash:
+                    self.pairs.start_update(id_hash, update)
 
     def has_outdated_pairs(self, log_index: int) -> bool:
         """Return whether a pair has been outdated since `log_index` or earlier. Blocks. Thread-safe."""
-        values = self.scan_entries(_OUTDATED_PAIR)
-        return any(_decode_pair(value).log_index <= log_index for value in values)
+        values = self.scan_entries(OUTDATED_PAIR)
+        return any(decode_pair(value).log_index <= log_index for value in values)
 
     def erase_outdated_pairs(self, log_index: int, start_key: bytes) -> bytes | None:
         """Remove one page of the pairs that `has_outdated_pairs` finds, and return the next page's key."""
         entries = list(
-            islice(scan_prefix(self._database, _OUTDATED_PAIR, start_key), PAIRS_PER_ERASURE_PAGE + 1)
+            islice(scan_prefix(self._database, OUTDATED_PAIR, start_key), PAIRS_PER_ERASURE_PAGE + 1)
         )
         next_key = entries.pop()[0] if len(entries) > PAIRS_PER_ERASURE_PAGE else None
-        if keys := [key for key, value in entries if _decode_pair(value).log_index <= log_index]:
+        if keys := [key for key, value in entries if decode_pair(value).log_index <= log_index]:
             self.record_removal()
         for key in keys:
-            self._batch.delete(_OUTDATED_PAIR + key)
+            self._batch.delete(OUTDATED_PAIR + key)
         return next_key
 
     def record_removal(self) -> None:
@@ -445,12 +440,9 @@ class DocumentStore:
 
     def remove_overwritten_pairs(self, document_id: bytes, row: int) -> None:
         """Remove the id's training pairs that were saved for `row` or an earlier one."""
-        for key, pair in self._read_pairs(document_id).items():
-            if pair.row <= row:
-                self._batch.delete(key)
-                self.record_removal()
-                if not pair.text_hash:
-                    self._batch.put(_REMOVED_PAIRS + _hash_key(document_id), b"")
+        self.pairs.start_update(
+            _hash_key(document_id), PairUpdate(self.applied_index + 1, max_removed_row=row)
+        )
 
     def add_pairs(self, pairs: Sequence[TrainingPair], is_relevant: bool = True) -> list[int]:
         """Return the indexes of the pairs whose document does not exist.
@@ -465,12 +457,12 @@ class DocumentStore:
             elif not (isinstance(pair, StoredPair) and self._is_pair_outdated(pair, read_text_hash(row))):
                 label = pair.is_relevant if isinstance(pair, StoredPair) else is_relevant
                 stored_pair = StoredPair(pair.query, pair.document_id, read_text_hash(row), row, 0, label)
-                self._write_pair(_get_pair_key(pair), stored_pair)
+                self.pairs.add_pair(_get_pair_key(pair), stored_pair)
         return unknown_indexes
 
     def has_pair(self, pair: TrainingPair, is_relevant: bool) -> bool:
         value = self.read_entry(_get_pair_key(pair))
-        return value is not None and _decode_pair(value).is_relevant == is_relevant
+        return value is not None and decode_pair(value).is_relevant == is_relevant
 
     def read_tombstone(self, digest: bytes) -> bytes | None:
         return self.read_entry(_TOMBSTONE + digest)
@@ -514,7 +506,12 @@ class DocumentStore:
 
     def scan_pairs(self, start_key: bytes) -> Iterator[tuple[bytes, StoredPair]]:
         """Keys are hashes, so any key range is a uniform sample of documents."""
-        return ((key, _decode_pair(value)) for key, value in scan_prefix(self._database, _PAIR, start_key))
+        return ((key, decode_pair(value)) for key, value in scan_prefix(self._database, PAIR, start_key))
+
+    def list_unfinished_ids(self, ids: Iterable[bytes]) -> list[bytes]:
+        """Return the hashes of those of `ids` whose pairs await further entries."""
+        updates = self.pairs.unfinished_updates
+        return [each for each in map(_hash_key, ids) if each in updates] if updates else []
 
     def scan_dead_rows(self, start_index: int) -> Iterator[tuple[int, list[int]]]:
         """Yield each log index from `start_index` on that removed rows, with those rows."""
@@ -653,7 +650,7 @@ class DocumentStore:
     def open_export(self) -> DatabaseExport:
         export = DatabaseExport(
             self._database,
-            {"documents": _RECORD, "pairs": _PAIR, "tombstones": _TOMBSTONE, None: _OUTDATED_PAIR},
+            {"documents": _RECORD, "pairs": PAIR, "tombstones": _TOMBSTONE, None: OUTDATED_PAIR},
             self.rows,
         )
         self.exports.add(export)
@@ -672,31 +669,13 @@ class DocumentStore:
             verify_database(directory)
             return _read_position(open_database(directory, read_only=True))
 
-    def _read_pair_keys(self, key_count: int) -> None:
-        for pair_filter in self._pair_filters.values():
-            pair_filter.read_stored_keys(max(key_count, MIN_PAIR_FILTER_STEP_KEYS))
-
-    def _read_pairs(self, document_id: bytes) -> dict[bytes, StoredPair]:
-        """Return the id's pairs by key, the current ones first."""
-        id_hash = _hash_key(document_id)
-        return {
-            prefix + id_hash + key: _decode_pair(value)
-            for prefix, pair_filter in self._pair_filters.items()
-            if pair_filter.may_contain(id_hash)
-            for key, value in scan_prefix(self._database, prefix + id_hash)
-        }
-
-    def _write_pair(self, key: bytes, pair: StoredPair) -> None:
-        self._pair_filters[key[:1]].add_hash(key[1:])
-        self._batch.put(key, _encode(pair))
-
     def _read_text_hash(self, row: int) -> bytes:
         return _hash_text(cast(bytes, self._database[_RECORD + _pack_number(row)]))
 
     def _is_pair_outdated(self, pair: StoredPair, text_hash: bytes) -> bool:
         if pair.text_hash:
             return pair.text_hash != text_hash
-        return self.read_entry(_REMOVED_PAIRS + _hash_key(pair.document_id.encode())) is not None
+        return self.read_entry(REMOVED_PAIRS + _hash_key(pair.document_id.encode())) is not None
 
     def _put_features(
         self, rows: Sequence[int], live_rows: Container[int | None], features: Mapping[str, bytes]

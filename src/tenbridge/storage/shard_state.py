@@ -74,6 +74,7 @@ from tenbridge.storage.commands import (
     StartTermCommand,
     StoreFeaturesCommand,
     StoreManifestCommand,
+    UpdatePairsCommand,
     WatchCommand,
     decode_command,
 )
@@ -252,6 +253,8 @@ class ShardState:
             elif isinstance(command, EraseReferencesCommand):
                 if (result := self.store.erase_outdated_pairs(command.log_index, command.start_key)) is None:
                     self.access_requests.erase_document_ids()
+            elif isinstance(command, UpdatePairsCommand):
+                self.store.pairs.continue_updates(command.id_hashes)
             elif isinstance(command, SplitEntryCommand):
                 result = split_entry(self.store, self.control.key_epoch, command.key)
             elif isinstance(command, RestoreKeysCommand):

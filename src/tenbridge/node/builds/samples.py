@@ -161,6 +161,8 @@ class SiteSampler:
             if len(rows) == request.limit or scanned_count == PAGE_SIZE:
                 next_key = key
                 break
+            if store.list_unfinished_ids([pair.document_id.encode()]):
+                continue
             if (row := store.find_row(pair.document_id)) is not None and training_rows.is_live(row):
                 stored_pairs.append(pair)
                 rows.append(row)

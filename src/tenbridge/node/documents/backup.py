@@ -7,6 +7,7 @@ import time
 from tenbridge.clock import read_clock
 from tenbridge.errors import ConflictError, OverloadedError, UnavailableError
 from tenbridge.node.state.data_loss import DataLossGuard
+from tenbridge.node.state.pair_updates import wait_for_pair_updates
 from tenbridge.node.state.shards import LocalShards
 from tenbridge.protocol.backup import (
     CLOSE_EXPORT,
@@ -51,6 +52,7 @@ class BackupService:
     async def _open_export(self, caller: Identity, shard: int) -> ExportHandle:
         replica, start_time = self._shards.get_replica(shard), time.time()
         await replica.log.confirm_read()
+        await wait_for_pair_updates(replica)
         replica.require_witnessed_entries(caller.name)
         # A shard adopts a record only after any loss of its data has closed the site.
         if replica.record is None or get_generation(replica.state.applied_term) != replica.log.generation:

@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 from tenbridge.errors import OverloadedError, VersionNotReadyError
 from tenbridge.limits import MAX_ENTRY_ITEMS
 from tenbridge.node.documents.lookups import register_lookup
+from tenbridge.node.state.pair_updates import finish_all_pair_updates
 from tenbridge.node.state.rollout import SiteControl
 from tenbridge.node.state.shards import LocalShards, ShardReplica
 from tenbridge.node.state.write_keys import (
@@ -108,6 +109,7 @@ class CaseDeletionService:
             command = DeleteRecordRowsCommand(request.key, [], user_digest=user_digest)
             await replica.commit_command(command, barrier=True)
             require_no_cancellation(replica, derive_cancellation_key(request.shard, request.origin))
+            await finish_all_pair_updates(replica)
         return document_count
 
 

@@ -19,6 +19,7 @@ from tenbridge.errors import OverloadedError, UnavailableError, VersionNotReadyE
 from tenbridge.node.documents.shared_jobs import SharedJobs
 from tenbridge.node.state.backlog import MAX_ENTRY_COST, BacklogLimiter
 from tenbridge.node.state.data_loss import DataLossGuard
+from tenbridge.node.state.pair_updates import finish_all_pair_updates, finish_pair_updates
 from tenbridge.node.state.rollout import SiteControl
 from tenbridge.node.state.shards import LocalShards, ShardReplica
 from tenbridge.node.state.sharing import update_sharing_rules
@@ -73,6 +74,7 @@ BACKPRESSURE_DELAY_S = 0.02
 # Below this, a fast encoder finishes sooner than a thread could start.
 MAX_INLINE_CHARACTERS = 4_096
 EMBEDDING_THREAD_COUNT = 3
+PAIR_UPDATE_INTERVAL_S = 1.0
 
 # The vectors by model digest, and the features by backbone id.
 _Embeddings = tuple[dict[str, bytes], dict[str, bytes]]
@@ -146,6 +148,9 @@ class DocumentService:
         network.register(ADD_FEEDBACK, self._add_feedback)
         network.register(GET_DOCUMENT, self._get_document)
         tasks.run_periodically(self._advance_key_epochs, KEY_LIFETIME_S / 60, "expire idempotency keys")
+        tasks.run_periodically(
+            self._finish_abandoned_updates, PAIR_UPDATE_INTERVAL_S, "update training pairs"
+        )
 
     async def _put_documents(self, caller: Identity, request: PutRequest) -> PutReply:
         require_own_shard(
@@ -174,6 +179,7 @@ class DocumentService:
         ):
             # No replica may return what this put, or an unacknowledged earlier write, has hidden.
             await replica.log.propose(b"", barrier=True)
+        await finish_pair_updates(replica, command.ids)
         return PutReply(first_revision, effects.linked_indexes)
 
     async def _commit_bulk_put(self, replica: ShardReplica, request: PutRequest, cost: int) -> _CommittedPut:
@@ -265,6 +271,7 @@ class DocumentService:
         await replica.commit_command(command, barrier=True)
         require_no_cancellation(replica, request.cancellation_key)
         effects = read_effects(replica.state.store, replica.state.control.key_epoch, request.key, ids)
+        await finish_pair_updates(replica, ids)
         return DeleteReply(effects.linked_indexes, effects.needs_split)
 
     async def _add_pairs(self, caller: Identity, request: AddPairsRequest) -> AddPairsReply:
@@ -298,6 +305,11 @@ class DocumentService:
         if row is None:
             return GetReply(None, 0)
         return GetReply(replica.open_reader().read_documents([row])[0], replica.state.store.get_revision(row))
+
+    async def _finish_abandoned_updates(self) -> None:
+        for replica in self._shards.replicas.values():
+            if replica.log.is_leader:
+                await finish_all_pair_updates(replica)
 
     async def _advance_key_epochs(self) -> None:
         for replica in self._shards.replicas.values():

@@ -6,6 +6,7 @@ Later commands and reads depend on them, so the removal is a log entry and all r
 import asyncio
 from collections.abc import Mapping
 
+from tenbridge.node.state.pair_updates import commit_pair_page
 from tenbridge.node.state.shards import LocalShards
 from tenbridge.node.watches.expiry import expire_events
 from tenbridge.protocol.erasure import ERASE_REFERENCES, EraseReferencesReply, EraseReferencesRequest
@@ -28,7 +29,10 @@ class ReferenceEraser:
         """Return once this node has applied the removal. Raises TenbridgeError or TimeoutError."""
         for shard, log_index in log_indexes.items():
             replica = self._shards.replicas[shard]
-            has_pairs = await asyncio.to_thread(replica.state.store.has_outdated_pairs, log_index)
+            store = replica.state.store
+            has_pairs = bool(store.pairs.list_updated_ids(log_index)) or await asyncio.to_thread(
+                store.has_outdated_pairs, log_index
+            )
             has_expired_events = (
                 replica.state.watches.create_expiry_command(self._shards.clock.read_wall_time()) is not None
             )
@@ -45,5 +49,8 @@ class ReferenceEraser:
     ) -> EraseReferencesReply:
         replica = self._shards.get_replica(request.shard)
         await expire_events(replica, self._shards.clock)
+        if id_hashes := replica.state.store.pairs.list_updated_ids(request.log_index):
+            await commit_pair_page(replica, id_hashes)
+            return EraseReferencesReply(b"")
         command = EraseReferencesCommand(request.log_index, request.start_key)
         return EraseReferencesReply(await replica.commit_command(command))

@@ -56,6 +56,7 @@ class ShardReplica:
         "log",
         "may_reassign_rows",
         "members",
+        "pair_update_lock",
         "shard",
         "state",
         "terms",
@@ -67,6 +68,8 @@ class ShardReplica:
     def __init__(self, shard: int, members: list[str], state: ShardState, log: Replica) -> None:
         self.shard = shard
         self.members = members
+        # One page of training pairs is in flight, however many writes wait for theirs.
+        self.pair_update_lock = asyncio.Lock()
         self._is_history_verified = False
         # Whether the log has reached the last applied entry of a peer that serves documents.
         self.has_peer_history = False
