@@ -13,13 +13,13 @@ from tenbridge.protocol.site import PairsRequest
 
 
 def test_pairs_of_private_documents_do_not_lengthen_an_event_loop_turn():
-    pairs = [(row.to_bytes(2), StoredPair(str(row), row)) for row in range(1000)]
+    pairs = [(row.to_bytes(2), StoredPair(str(row), str(row))) for row in range(1000)]
     shards = MagicMock()
     replica = shards.get_replica.return_value = MagicMock(log=AsyncMock())
     replica.open_reader().read_documents = lambda rows: [SimpleNamespace(text="shared") for _ in rows]
     store = replica.state.store
     store.scan_pairs = lambda start_key: (item for item in pairs if item[0] >= start_key)
-    store.find_row.side_effect = lambda document_id: document_id
+    store.find_row.side_effect, store.list_unfinished_ids.return_value = int, []
     replica.shared_rows.is_live = lambda row: row == 999
     shards.policy, replica.state.control.sharing = SitePolicy(), SharingRules()
     sampler = SiteSampler(MagicMock(), shards, AsyncMock(), AsyncMock())
