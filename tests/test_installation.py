@@ -33,3 +33,13 @@ def test_installed_package_runs_the_demo(tmp_path, monkeypatch, source):
     console_files = run_program(ROOT / "src/tenbridge", "git", "ls-files", "gateway/console").split()
     assert [name for name in console_files if not (package / name).exists()] == []
     run_program(tmp_path, programs / "tenbridge", "demo")
+
+
+def test_child_processes_import_no_module_of_the_working_directory():
+    commands = [
+        line
+        for path in (ROOT / "src").rglob("*.py")
+        for line in path.read_text().splitlines()
+        if '"-m"' in line
+    ]
+    assert commands and all('"-P"' in each for each in commands)

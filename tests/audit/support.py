@@ -4,8 +4,9 @@ from pathlib import Path
 from types import SimpleNamespace
 
 from tenbridge.audit.log import AuditLog
-from tenbridge.audit.reading import read_chunk
+from tenbridge.audit.reading import read_chunk, verify_chain
 from tenbridge.config import AuditConfig
+from tenbridge.errors import CorruptionError
 from tenbridge.protocol.admin_api import AuditQuery
 from tests.process.support import get_data_directory
 
@@ -54,3 +55,12 @@ def stall_audit_disk(cluster, name):
         yield
     finally:
         marker.unlink()
+
+
+def verify_head(directory, head):
+    """Verify one log as `audit verify --head` does."""
+    absent_heads = {head}
+    summary = verify_chain(directory, absent_heads.discard)
+    if absent_heads:
+        raise CorruptionError(f"no block has head={head}; the log was truncated or rewritten")
+    return summary

@@ -16,7 +16,7 @@ from tenbridge.audit.reading import verify_chain
 from tenbridge.errors import CorruptionError, UnavailableError
 from tenbridge.protocol.api import SearchRequest
 from tenbridge.protocol.audit import QueryOrigin, ServedBatch
-from tests.audit.support import open_log, read_indexes, read_records, write_blocks
+from tests.audit.support import open_log, read_indexes, read_records, verify_head, write_blocks
 from tests.support.async_waiting import wait_until
 
 
@@ -25,7 +25,7 @@ def test_chain_continues_over_restarts_and_rotation(tmp_path, monkeypatch):
     head = verify_chain(tmp_path).head
     write_blocks(tmp_path, range(20, 40), max_file_bytes=1024)
     assert len(list_files(tmp_path)) > 4
-    assert verify_chain(tmp_path, head).record_count == 40
+    assert verify_head(tmp_path, head).record_count == 40
     assert read_indexes(tmp_path, limit=3) == list(range(40))
     times = [record.time for record in read_records(tmp_path)]
     assert read_indexes(tmp_path, since=times[5], until=times[25]) == list(range(5, 25))
@@ -43,7 +43,7 @@ def test_every_changed_byte_is_detected(tmp_path):
         for offset in range(len(content)):
             path.write_bytes(content[:offset] + bytes([content[offset] ^ 0x40]) + content[offset + 1 :])
             with pytest.raises(CorruptionError):
-                verify_chain(tmp_path, head)
+                verify_head(tmp_path, head)
         path.write_bytes(content)
 
 
@@ -54,7 +54,7 @@ def test_removed_file_is_detected(tmp_path, file_index):
     head = verify_chain(tmp_path).head
     list_files(tmp_path)[file_index].unlink()
     with pytest.raises(CorruptionError):
-        verify_chain(tmp_path, head)
+        verify_head(tmp_path, head)
 
 
 def test_write_interrupted_at_any_byte_loses_only_its_block(tmp_path):

@@ -110,3 +110,14 @@ def test_query_names_the_log_in_a_former_directory(tmp_path, names):
     assert f"earlier records are in {tmp_path / names[0]} " in asyncio.run(read_problem(names[1]))
     shutil.rmtree(tmp_path / names[0])
     assert asyncio.run(read_problem(names[1])) is None
+
+
+def test_verify_finds_each_head_in_one_of_several_logs(tmp_path, oldest_paths):
+    data = tmp_path / "data"
+    heads = [f"--head={each['head']}" for each in run_json_command("audit", "verify", data).values()]
+    write_blocks(oldest_paths[0].parent, [3])
+    run_command("audit", "verify", data, heads[0])
+    run_command("audit", "verify", data, *heads)
+    list_files(oldest_paths[1].parent)[-1].unlink()
+    stderr = run_command("audit", "verify", data, *heads, expected_exit_code=1).stderr
+    assert heads[1].removeprefix("--") in stderr and heads[0].removeprefix("--") not in stderr

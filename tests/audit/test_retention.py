@@ -8,7 +8,7 @@ from tenbridge.audit.reading import verify_chain
 from tenbridge.audit.retention import archive_files, enforce_retention
 from tenbridge.config import AuditConfig
 from tenbridge.errors import ConflictError, CorruptionError
-from tests.audit.support import read_indexes, write_blocks
+from tests.audit.support import read_indexes, verify_head, write_blocks
 from tests.support.commands import run_command, run_json_command
 
 EXPIRED = AuditConfig(retention_s=1e-6)
@@ -41,7 +41,7 @@ def test_chain_continues_when_the_newest_file_has_no_complete_block(tmp_path, di
     archive_files(directory, tmp_path / "archive")
     enforce_retention(directory, EXPIRED)
     write_blocks(directory, [60])
-    summary = verify_chain(directory, head)
+    summary = verify_head(directory, head)
     assert summary.first_block + summary.block_count == 61
 
 

@@ -1,10 +1,14 @@
 """The plan of a restore from nothing fixes the placement, and follows the site's earlier generations."""
 
 import json
+import os
 from pathlib import Path
 
+import msgspec
 import pytest
 
+from tenbridge.cluster import restore
+from tenbridge.errors import ConfigurationError
 from tenbridge.storage.generation import read_generation, write_generation
 from tests.backup.test_running_restore import NODE, SETTINGS, SINGLE_NODE, create_clients
 from tests.placement.support import check_documents, list_nodes, read_stored_shards, wait_for_placement
@@ -92,3 +96,14 @@ def test_plan_that_precedes_the_disk_is_refused(cluster, tmp_path):
     generation = json.loads((tmp_path / "plan").read_text())["generation"]
     write_generation(get_data_directory(cluster, NODE), generation + 1)
     assert "newer than the plan's" in install_backup(cluster, NODE, tmp_path, expected_exit_code=1).stderr
+
+
+def test_root_installs_nothing_in_the_directory_of_another_user(cluster, tmp_path, monkeypatch):
+    plan_restore(cluster, NODE, tmp_path)
+    plan = msgspec.json.decode((tmp_path / "plan").read_bytes(), type=restore.RestorePlan)
+    directory = get_data_directory(cluster, NODE)
+    os.chown(directory, os.geteuid() or 65_534, -1)
+    monkeypatch.setattr(os, "geteuid", lambda: 0)
+    with pytest.raises(ConfigurationError, match="sudo -u"):
+        restore.install_backup(tmp_path / "backup", get_config_file(cluster, NODE), plan, discard_data=True)
+    assert read_generation(directory) != plan.generation

@@ -170,6 +170,10 @@ def test_status_fails_while_the_nodes_are_dead(cluster, directory):
     try:
         result = run_command("status", *directory, "--site", "site-01", expected_exit_code=1)
         assert "no node of the site answered" in result.stdout
+        result = run_command("access", "list", *directory, expected_exit_code=1)
+        assert "NOT LISTED: site-01" in result.stdout
+        wait_until(lambda: not all(each.reachable for each in cluster.create_client().get_consortium().sites))
+        assert "site-01" in run_command("consortium", *directory, expected_exit_code=1).stderr
     finally:
         cluster.start()
 

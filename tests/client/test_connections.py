@@ -11,6 +11,7 @@ from http.server import ThreadingHTTPServer
 import pytest
 
 from tenbridge import AsyncClient, Client
+from tenbridge.errors import ConfigurationError
 
 DELETED = (200, {"acknowledged": 1})
 
@@ -109,3 +110,16 @@ def test_asynchronous_client_works_in_consecutive_event_loops(start_server, cred
     asyncio.run(client.close())
     gc.collect()
     assert len(server.requests) == 2
+
+
+def test_closed_client_raises_an_error_of_the_sdk(start_server, credentials):
+    async def use_asynchronous_client():
+        async with AsyncClient(*arguments) as client:
+            pass
+        await client.get_status()
+
+    arguments = start_server().url, "token", credentials / "ca.pem"
+    (client := Client(*arguments)).close()
+    for call in (client.get_status, lambda: asyncio.run(use_asynchronous_client())):
+        with pytest.raises(ConfigurationError, match="closed"):
+            call()

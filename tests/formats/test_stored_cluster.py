@@ -13,6 +13,7 @@ from tenbridge.index.segment import open_segment
 from tenbridge.registry.sqlite import SqliteRegistry
 from tenbridge.rollout.signing import Verifier
 from tenbridge.terms.segment import FILE_SUFFIX, load_segment
+from tests.audit.support import verify_head
 from tests.formats import content
 from tests.formats.support import extract_archive, install_stored_data, start_stored_cluster
 from tests.process.support import SCORE_TOLERANCE, SEARCH_TIMEOUT_MS, Gateway, count_embedded_rows
@@ -115,7 +116,7 @@ def test_audit_logs_are_continued(cluster, stored_directory):
         directory = cluster.directory / "data" / name / "audit"
         cluster.wait_until(
             lambda directory=directory, stored=stored: (
-                verify_chain(directory, stored.head).block_count > stored.block_count
+                verify_head(directory, stored.head).block_count > stored.block_count
             )
         )
 

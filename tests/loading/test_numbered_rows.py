@@ -157,3 +157,12 @@ def test_rejected_row_keeps_its_number_in_the_case():
     site = MemorySite()
     assert len(site.load_rows(create_row("", False), create_row("second", True))) == 1
     assert [(each.id, each.private) for each in site.documents.values()] == [("K/2", True)]
+
+
+def test_row_with_further_text_between_the_stored_chunks_is_another_row():
+    site, chunks = MemorySite(), create_chunks("first", 2)
+    site.load_rows({"case_id": "K", "text": "\n\n".join(chunks)})
+    contents = site.list_contents()
+    assert [text.strip() for text, _ in contents] == chunks
+    (rejection,) = site.load_rows({"case_id": "K", "text": "\n\nAnother finding.\n\n".join(chunks)})
+    assert "--replace-cases" in rejection.detail and site.list_contents() == contents

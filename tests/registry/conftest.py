@@ -57,5 +57,5 @@ def etcd_cluster(tmp_path_factory):
             resources.callback(processes[-1].kill)
         config = EtcdConfig(urls=tuple(client_urls), **vars(files))
         wait_until(lambda: asyncio.run(is_serving(config)))
-        yield SimpleNamespace(config=config, processes=processes)
+        yield SimpleNamespace(config=config, processes=processes, directory=directory)
     shutil.rmtree(directory)

@@ -1,5 +1,6 @@
 """What a screening run records after failures of its searches."""
 
+import time
 from types import SimpleNamespace
 
 import pytest
@@ -13,7 +14,7 @@ from tenbridge.errors import (
 from tenbridge.protocol.api import Coverage, Hit, MissingSite, SearchResponse
 from tenbridge.screening import screener
 from tenbridge.screening.customers import Batch
-from tenbridge.screening.progress import Progress
+from tenbridge.screening.progress import BatchResult, Progress
 
 SITES = ["a", "b"]
 BATCHES = [Batch(("A A", "B B", "C C"), ("111111", "222222")), Batch(("D D",), ())]
@@ -118,3 +119,13 @@ def test_a_subject_without_a_hit_on_several_pages_is_searched_again(run_screenin
             yield create_page(options, sites)
 
     assert run_screening(list_pages) == (ALL_MATCHES, {})
+
+
+def test_results_of_a_run_that_ended_long_ago_are_not_resumed(tmp_path):
+    def resume_after(age_s):
+        Progress(path, BATCHES, "", False).add_result(BatchResult(0, SITES, [], [], time.time() - age_s))
+        return Progress(path, BATCHES, "", True).count_searches()
+
+    path = tmp_path / "progress"
+    assert resume_after(60) == len(SITES)
+    assert resume_after(24 * 3_600) == 0

@@ -10,9 +10,9 @@ from tenbridge.security.certificates import (
 )
 
 
-def write_certificates(directory):
+def write_certificates(directory, key=None):
     authority = CertificateAuthority.create("consortium")
-    key = generate_private_key()
+    key = key or generate_private_key()
     certificate = authority.issue_certificate(
         key.public_key(), role="coordinator", name="test", hosts=["127.0.0.1"]
     )

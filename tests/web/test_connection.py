@@ -5,14 +5,17 @@ import gc
 import logging
 import os
 import socket
+import ssl
 import threading
 import tracemalloc
 
 import pytest
+from cryptography.hazmat.primitives.asymmetric import rsa
 
 from tenbridge.web import protocol, server
 from tenbridge.web.parser import MAX_HEADER_BYTES, MAX_LINE_BYTES, RequestParser
 from tests.support.async_waiting import wait_until
+from tests.web.certificates import write_certificates
 from tests.web.support import LARGE_BODY, SECRET, format_request, run_on_uvloop, start_server
 
 
@@ -289,3 +292,14 @@ async def test_handshakes_use_threads_that_no_silent_or_unfinished_one_holds(tmp
         finally:
             resume_event.set()
         assert (await (await opening).send_request("GET", "/livez")).status == 200
+
+
+@run_on_uvloop
+async def test_certificate_with_another_key_type_replaces_the_former_one(tmp_path):
+    async with start_server(tmp_path) as state:
+        (directory := tmp_path / "renewed").mkdir()
+        files = write_certificates(directory, rsa.generate_private_key(65_537, 2_048))
+        state.server.load_certificate(files.certificate_file, files.key_file)
+        context = ssl.create_default_context(cafile=files.ca_file)
+        _, writer = await asyncio.open_connection(*state.server.addresses[0], ssl=context)
+        writer.transport.abort()

@@ -133,3 +133,15 @@ async def test_write_that_was_abandoned_before_its_arrival_is_not_started(tmp_pa
             client.sendall(format_request("POST", "/apply", b"body"))
         await wait_until(lambda: events)
         assert events == ["cancelled"]
+
+
+@run_on_uvloop
+async def test_complete_request_is_answered_before_a_partial_one(tmp_path):
+    async with start_server(tmp_path) as state:
+        data = format_request("GET", "/blocked") + format_request("POST", "/echo", b"partial")[:-2]
+        client = await send_input(state, data)
+        client.transport.write_eof()
+        await wait_until(lambda: len(client.output) > 2 or client.is_closed)
+        state.release.set()
+        await wait_until(lambda: client.is_closed)
+        assert re.fullmatch(rb"HTTP/1.1 200 OK\r\n.*released", client.output, re.DOTALL)

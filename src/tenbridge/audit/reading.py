@@ -2,7 +2,7 @@
 
 import math
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import replace
 from datetime import UTC, datetime
 from pathlib import Path
@@ -118,13 +118,13 @@ def iterate_chain(
             yield path, block
 
 
-def verify_chain(directory: Path, expected_head: str | None = None) -> ChainSummary:
-    """`expected_head` is the head of an earlier verification. It exposes truncation and rewriting."""
+def verify_chain(directory: Path, on_head: Callable[[str], object] = lambda _: None) -> ChainSummary:
+    """`on_head` gets every head that the log has had. An absent one exposes truncation and rewriting."""
     if not (list_files(directory) or list_missing_files(directory)):
         raise NotFoundError(f"directory={directory} holds no audit file")
     summary = ChainSummary()
     problems = _ProblemReport(directory)
-    is_running = has_expected_head = False
+    is_running = False
     for path, block in iterate_chain(directory):
         if isinstance(block, CorruptionError):
             problems.add_problem(path, block.detail)
@@ -133,7 +133,8 @@ def verify_chain(directory: Path, expected_head: str | None = None) -> ChainSumm
             summary.first_block = block.sequence
         summary.block_count += 1
         summary.head = block.digest.hex()
-        has_expected_head |= expected_head in (summary.head, block.previous_digest.hex())
+        on_head(block.previous_digest.hex())
+        on_head(summary.head)
         try:
             for record, _ in _decode_block(block):
                 summary.record_count += 1
@@ -146,10 +147,6 @@ def verify_chain(directory: Path, expected_head: str | None = None) -> ChainSumm
                     summary.dropped_record_count += record.fields["record_count"]
         except CorruptionError as error:
             problems.add_problem(path, error.detail)
-    if expected_head is not None and not has_expected_head:
-        problems.add_problem(
-            directory, f"{directory}: no block has head={expected_head}; the log was truncated or rewritten"
-        )
     if problem := problems.format_problems():
         raise CorruptionError(problem)
     return summary

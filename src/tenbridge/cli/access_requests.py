@@ -51,7 +51,7 @@ def list_requests(
     oldest_first: OldestFirst = False,
     as_json: JsonFlag = False,
 ) -> None:
-    """List your own requests, newest first."""
+    """List your own requests, newest first. The exit code is 1 if a site does not list its own."""
     with connection.open_gateway("analyst") as client:
         _print_page(
             client.list_access_requests(
@@ -174,9 +174,16 @@ def _print_rows(requests: "list[AccessRequest]") -> None:
 
 
 def _print_page(page: "AccessRequestPage", as_json: bool) -> None:
+    """Exit with 1 if the page lacks the requests of a site."""
     if as_json:
         print_json(page)
-        return
+    else:
+        _print_page_text(page)
+    if page.missing_sites:
+        raise typer.Exit(1)
+
+
+def _print_page_text(page: "AccessRequestPage") -> None:
     _print_rows(page.requests)
     if page.site_counts:
         print_text(

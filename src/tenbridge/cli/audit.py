@@ -24,7 +24,9 @@ app = typer.Typer(help="Verify, archive and export audit logs.", no_args_is_help
 @app.command("verify")
 def verify_logs(
     path: Annotated[Path, typer.Argument(help="An audit directory, or a directory that contains some.")],
-    head: Annotated[str | None, typer.Option(help="An earlier head, which the log must contain.")] = None,
+    head: Annotated[
+        list[str] | None, typer.Option(help="An earlier head, which a log must contain. Repeatable.")
+    ] = None,
     as_json: JsonFlag = False,
 ) -> None:
     """Check the hash chains of the logs under PATH. Store each head elsewhere, for later use with --head."""
@@ -33,18 +35,20 @@ def verify_logs(
 
     problems: dict[str, str] = {}
     directories = _find_logs(path, problems)
-    if head is not None and len(directories) > 1:
+    absent_heads = {each.strip().lower() for each in head or ()}
+    if head:
+        # A recovered copy would still hold the head of a log that has been truncated.
         directories = [each for each in directories if each.parent.name != RECOVERED_DIRECTORY] or directories
-        if len(directories) > 1:
-            raise InvalidRequestError(f"--head applies to one log, but path={path} holds {len(directories)}")
-    summaries = _process_logs(directories, lambda each: verify_chain(each, head and head.strip().lower()))
+    summaries = _process_logs(directories, lambda each: verify_chain(each, absent_heads.discard))
     if as_json:
         print_json(summaries)
     elif summaries:
         headers = ("log", "first block", "blocks", "records", "dropped", "crashes", "head")
         print_table(headers, [(name, *msgspec.structs.astuple(each)) for name, each in summaries.items()])
+    for each in sorted(absent_heads):
+        print_diagnostic(f"error: no block under {path} has head={each}; its log was truncated or rewritten")
     _report_problems(problems)
-    if len(summaries) < len(directories):
+    if absent_heads or len(summaries) < len(directories):
         raise typer.Exit(1)
 
 

@@ -35,6 +35,9 @@ if TYPE_CHECKING:
 
 app = typer.Typer()
 
+# Also for the first connection and the lookups, which the SDK would retry for only a few seconds.
+_RETRY_TIMEOUT_S = 120
+
 _MAX_PRINTED_ERRORS = 20
 _MAX_JSON_ERRORS = 1_000
 _COLUMN = "COLUMN"
@@ -214,7 +217,12 @@ def load_files(
         wrap_call = pending_writes.record_call if pending_writes else nullcontext
         # The loader refuses a row with an unmarked chunk itself, unless --legacy-chunks decides.
         client = stack.enter_context(
-            connection.open_gateway("loader", wrap_call=wrap_call, keep_unmarked_chunks=True)
+            connection.open_gateway(
+                "loader",
+                read_retry_timeout_s=_RETRY_TIMEOUT_S,
+                wrap_call=wrap_call,
+                keep_unmarked_chunks=True,
+            )
         )
         if pending_writes:
             pending_writes.cancel_abandoned_writes(client)

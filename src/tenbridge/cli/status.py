@@ -88,15 +88,21 @@ def show_status(
 @app.command("consortium")
 @add_connection_options
 def show_consortium(connection: Connection, as_json: JsonFlag = False) -> None:
-    """Show every site's versions and the latest rounds, with any token of your own site."""
+    """Show every site's versions and the latest rounds, with any token of your own site.
+
+    The exit code is 1 when a site does not answer the coordinator.
+    """
     with connection.open_gateway("analyst", **_CLIENT_OPTIONS) as client:
         overview = client.get_consortium()
     if as_json:
         print_json(overview)
-        return
-    print_reports(overview)
-    print_text(f"\nActive version: {overview.active_version or 'not confirmed'}.\n")
-    print_rounds(overview.rounds, overview.models, names_contributors=False)
+    else:
+        print_reports(overview)
+        print_text(f"\nActive version: {overview.active_version or 'not confirmed'}.\n")
+        print_rounds(overview.rounds, overview.models, names_contributors=False)
+    if names := [each.site for each in overview.sites if not each.reachable]:
+        print_diagnostic(f"error: the coordinator cannot reach {', '.join(names)}")
+        raise typer.Exit(1)
 
 
 def print_sites(sites: Sequence["StatusResponse"]) -> None:

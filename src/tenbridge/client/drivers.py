@@ -33,6 +33,7 @@ T = TypeVar("T")
 MAX_CONCURRENT_CALLS = 100
 # A smaller body takes one write, which no early response can interrupt.
 _TLS_RECORD_BYTES = 16 * 1024
+_CLOSED_DETAIL = "the client is closed; create a new one"
 
 
 class _LoopResources(NamedTuple):
@@ -115,6 +116,8 @@ class SyncDriver(BaseClient):
                 time.sleep(step.duration_s)
             elif isinstance(step, Hedge):
                 result = self._run_hedge(step)
+            elif self._http.get_value().is_closed:
+                raise ConfigurationError(_CLOSED_DETAIL)
             else:
                 try:
                     result = self._http.get_value().send(step)
@@ -207,6 +210,8 @@ class AsyncDriver(BaseClient):
                 await asyncio.sleep(step.duration_s)
             elif isinstance(step, Hedge):
                 result = await self._run_hedge(step)
+            elif self._get_resources().http.is_closed:
+                raise ConfigurationError(_CLOSED_DETAIL)
             else:
                 result = await self._send_request(step)
 

@@ -5,6 +5,7 @@ The plan fixes all that the backup does not, so every replica of a shard gets th
 
 import asyncio
 import fcntl
+import os
 import shutil
 import time
 from collections import defaultdict
@@ -221,6 +222,12 @@ def install_backup(backup_path: Path, config_path: Path, plan: RestorePlan, *, d
             "a new plan on this host, and install it on every node"
         )
     directory = config.data_directory
+    owner_id = next(each for each in (directory, *directory.parents) if each.exists()).stat().st_uid
+    if os.geteuid() == 0 and owner_id != 0:
+        raise ConfigurationError(
+            f"the node could not open files that root creates in data_directory={directory}; "
+            f"run the command as that directory's owner, with sudo -u '#{owner_id}'"
+        )
     directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     with (directory / "lock").open("w") as lock_file:
         try:

@@ -78,7 +78,7 @@ class _ChildProcess:
         with contextlib.ExitStack() as stack:
             descriptors = [stack.enter_context(other).fileno() for _, other in socket_pairs]
             self._process = subprocess.Popen(
-                [sys.executable, "-m", "tenbridge.encoder.process_main", path, *map(str, descriptors)],
+                [sys.executable, "-P", "-m", "tenbridge.encoder.process_main", path, *map(str, descriptors)],
                 stdin=subprocess.DEVNULL,
                 pass_fds=descriptors,
                 env={"TOKENIZERS_PARALLELISM": "false", **os.environ},

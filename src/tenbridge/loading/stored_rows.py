@@ -1,5 +1,6 @@
 """What a site holds under the ids of some rows, as records or as legacy chunks `ID#N`."""
 
+import re
 from collections import defaultdict
 from collections.abc import Iterable
 
@@ -9,6 +10,8 @@ from tenbridge.loading.identifiers import normalize_case_id
 from tenbridge.loading.options import CASE_FIELD
 from tenbridge.protocol.api import StoredDocument
 from tenbridge.protocol.chunk_ids import get_parent_id, get_record_chunk_id, has_chunk_number_and_case
+
+_NON_SPACE = re.compile(r"\S")
 
 
 class StoredRows:
@@ -75,8 +78,11 @@ def _list_chunk_ids(first: StoredDocument) -> list[str]:
 
 def _covers_text(documents: list[StoredDocument], text: str) -> bool:
     text, chunks = text.strip(), [document.text.strip() for document in documents]
-    position = 0
+    # Chunks may overlap, and only whitespace may lie between them.
+    covered_length = 0
     for chunk in chunks:
-        if (position := text.find(chunk, position)) < 0:
+        if (start := text.rfind(chunk, 0, covered_length + len(chunk))) < 0:
             return False
-    return bool(chunks) and text.startswith(chunks[0]) and text.endswith(chunks[-1])
+        following_word = _NON_SPACE.search(text, start + len(chunk))
+        covered_length = max(covered_length, following_word.start() if following_word else len(text))
+    return bool(chunks) and covered_length == len(text)

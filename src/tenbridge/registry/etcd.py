@@ -39,7 +39,10 @@ class EtcdRegistry:
         self._urls = deque(url.rstrip("/") for url in config.urls)
         self._compacted_revision = 0
         self._session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(ssl=context), timeout=aiohttp.ClientTimeout(MEMBER_TIMEOUT_S)
+            connector=aiohttp.TCPConnector(ssl=context),
+            timeout=aiohttp.ClientTimeout(MEMBER_TIMEOUT_S),
+            # etcd logs a warning about the certificate's common name for each request with this header.
+            skip_auto_headers=["Accept"],
         )
 
     async def read_prefix(self, prefix: str) -> dict[str, bytes]:
@@ -106,7 +109,7 @@ class EtcdRegistry:
                     raise UnavailableError(f"{url}: status={response.status} {(await response.text())[:200]}")
                 reply: dict[str, Any] = await response.json()
                 return reply
-        except (aiohttp.ClientError, OSError) as error:
+        except (aiohttp.ClientError, OSError, ValueError) as error:
             raise UnavailableError(f"{url}: {type(error).__name__} {error}") from error
 
 

@@ -1,16 +1,20 @@
 """The results of a run so far, in a file that survives any interruption."""
 
 import hashlib
+import time
 from collections import defaultdict
 from collections.abc import Sequence
 from pathlib import Path
 
 import msgspec
-from msgspec import Struct
+from msgspec import Struct, field
 
 from tenbridge.errors import ConflictError
 from tenbridge.files import write_atomically
 from tenbridge.screening.customers import Batch
+
+# After a longer pause, the sites' documents have changed, so a resumed run would clear rows wrongly.
+MAX_PAUSE_S = 3_600
 
 
 class Match(Struct, array_like=True, frozen=True, gc=False):
@@ -29,13 +33,17 @@ class BatchResult(Struct, array_like=True, frozen=True):
     sites: list[str]
     matches: list[Match]
     notices: list[str]
+    end_time: float = field(default_factory=time.time)
 
 
 class Progress:
     """The file has a digest of the run's input, and then one `BatchResult` per line."""
 
     def __init__(self, path: Path, batches: Sequence[Batch], gateway: str, resumes: bool) -> None:
-        """Raises ConflictError if `resumes` and the file belongs to another input."""
+        """Raises ConflictError if `resumes` and the file belongs to another input.
+
+        The results of a run that ended over `MAX_PAUSE_S` ago are discarded.
+        """
         self.path = path
         self.results: list[BatchResult] = []
         self.searched_sites: defaultdict[int, set[str]] = defaultdict(set)
@@ -48,6 +56,9 @@ class Progress:
                     "omit --resume to start again"
                 )
             lines += filter(self._restore_result, result_lines)
+            if self.results and time.time() - self.results[-1].end_time > MAX_PAUSE_S:
+                del lines[1:], self.results[:]
+                self.searched_sites.clear()
         write_atomically(path, b"\n".join([*lines, b""]))
 
     def add_result(self, result: BatchResult) -> None:

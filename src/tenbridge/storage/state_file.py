@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import zlib
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 from typing import Generic, TypeVar
@@ -27,6 +27,7 @@ class StateFile(Generic[T]):
         self.path = path
         # One thread keeps the writes in order, also after a caller's timeout.
         self._executor = ThreadPoolExecutor(1, path.name)
+        self._pending_writes: set[Future[None]] = set()
         if path.exists():
             content = path.read_bytes()
             if _add_checksum(payload := content[_CHECKSUM_BYTES:]) == content and payload:
@@ -36,8 +37,10 @@ class StateFile(Generic[T]):
                 logger.warning("ignoring the corrupt file %s", path)
 
     async def save_value(self, value: T) -> None:
-        if value != self.value:
-            await asyncio.get_running_loop().run_in_executor(self._executor, self.write_value, value)
+        if self._pending_writes or value != self.value:
+            self._pending_writes.add(write := self._executor.submit(self.write_value, value))
+            write.add_done_callback(self._pending_writes.discard)
+            await asyncio.wrap_future(write)
 
     def write_value(self, value: T) -> None:
         """Blocks."""

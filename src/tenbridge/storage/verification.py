@@ -20,7 +20,7 @@ _verification_lock = threading.Lock()
 def verify_database(directory: Path) -> None:
     """Raise RocksDB's error for `translate_errors`. Blocks, and verifies one database at a time."""
     with _verification_lock:
-        command = [sys.executable, "-m", __name__, str(directory)]
+        command = [sys.executable, "-P", "-m", __name__, str(directory)]
         result = subprocess.run(command, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, check=False)
     if result.returncode == _DATABASE_ERROR_EXIT_CODE:
         raise Exception(result.stdout.decode(errors="replace"))

@@ -169,6 +169,11 @@ class HttpProtocol(web.RequestHandler):
         """Answer the complete requests, unless the client has gone."""
         self._is_half_closed = True
         self._send_refusal()
+        if self._messages and not self._request_parser.body.is_eof():
+            # The incomplete request has no handler yet, and the earlier ones are still answered.
+            self._messages.pop()
+            self._request_count -= 1
+            self._request_parser.body.feed_eof()
         if not (self._has_open_request and self._request_parser.body.is_eof()):
             self.force_close()
             return

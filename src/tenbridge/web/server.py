@@ -64,14 +64,15 @@ class HttpsServer:
 
     def load_certificate(self, certificate_file: Path, key_file: Path) -> None:
         """Present this certificate to new connections."""
+        # A context keeps one certificate per key type, and that of a failed load.
+        context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
         try:
-            # A failed load would leave `context` with a certificate that its key does not match.
-            for context in (ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), self.context):
-                context.load_cert_chain(certificate_file, key_file)
+            context.load_cert_chain(certificate_file, key_file)
         except OSError as error:
             raise ConfigurationError(
                 f"cannot load certificate_file={certificate_file} with key_file={key_file}: {error}"
             ) from error
+        self.context = context
 
     async def start_serving(self) -> None:
         await self._runner.setup()

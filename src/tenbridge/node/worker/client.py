@@ -159,7 +159,7 @@ class WorkerClient:
         async with self._start_lock:
             if self._job_input is None:
                 process = await asyncio.create_subprocess_exec(
-                    *(sys.executable, "-m", "tenbridge.node.worker.main", f"{self._node_name}-worker"),
+                    *(sys.executable, "-P", "-m", "tenbridge.node.worker.main", f"{self._node_name}-worker"),
                     stdin=asyncio.subprocess.PIPE,
                     stdout=asyncio.subprocess.PIPE,
                     env={"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1", **os.environ},
