@@ -5,12 +5,11 @@ from contextlib import suppress
 import pytest
 
 from tenbridge.errors import ConflictError, InvalidRequestError
-from tenbridge.loading import spellings
 from tests.known_issues.support import SETTINGS, SINGLE_NODE, KnownIssueError, detect_known_issue
 from tests.loading.memory_site import MemorySite, create_chunks
 from tests.loading.support import read_file, write_file
-from tests.loading.test_pdf_files import LETTER, SECRET, draw_pdf, show_text, write_pdf
-from tests.loading.test_word_files import create_with_element
+from tests.loading.test_pdf_files import SECRET, draw_card, draw_letter, draw_pdf
+from tests.loading.test_word_files import WHITE, create_with_shape
 from tests.support.commands import run_command
 
 
@@ -52,32 +51,6 @@ def test_first_releases_file_is_found_through_another_directory(tmp_path):
         assert site.list_contents() == [("secret", True)]
 
 
-@pytest.mark.xfail(reason="a DOCX file has no positions of text", raises=KnownIssueError, strict=True)
-def test_text_under_a_shape_is_not_shared(tmp_path):
-    shape = '<w:pict><x:rect style="position:absolute;width:400pt;height:20pt" fillcolor="black"/></w:pict>'
-    text, _ = read_file(tmp_path, ".docx", create_with_element(shape))
-    with detect_known_issue():
-        assert "Varga" not in text
-
-
-@pytest.mark.xfail(reason="stored rows have LF", raises=KnownIssueError, strict=True)
-def test_quoted_carriage_return_is_stored(tmp_path):
-    text, _ = read_file(tmp_path, ".csv", 'id,text\r\n1,"first\r\nsecond"\r\n')
-    with detect_known_issue():
-        assert text == "first\r\nsecond"
-
-
-@pytest.mark.xfail(reason="a footer is text like any other", raises=KnownIssueError, strict=True)
-def test_footer_divides_no_name(tmp_path):
-    def draw_page(canvas):
-        canvas.drawString(60, 80, "Paid to Ilona")
-        canvas.drawString(280, 30, "Page 1")
-
-    text, _ = read_file(tmp_path, ".pdf", draw_pdf(draw_page, lambda each: each.drawString(60, 760, "Varga")))
-    with detect_known_issue():
-        assert "Ilona\nVarga" in text
-
-
 @pytest.mark.xfail(reason="a path without its suffix is an unknown id", raises=KnownIssueError, strict=True)
 def test_deletion_of_a_path_without_its_suffix_fails_or_deletes_the_file(start_cluster, tmp_path):
     cluster = start_cluster(settings=SETTINGS, sites=1, **SINGLE_NODE)
@@ -93,41 +66,28 @@ def test_deletion_of_a_path_without_its_suffix_fails_or_deletes_the_file(start_c
             assert not remaining_documents
 
 
-@pytest.mark.xfail(reason="it is taken for an OCR layer", raises=KnownIssueError, strict=True)
-def test_unpainted_text_over_other_text_is_not_shared(tmp_path):
-    def read_with_unpainted_text(y):
-        content = show_text(LETTER) + "3 Tr " + show_text(SECRET, y)
-        return read_file(tmp_path, ".pdf", write_pdf(content))[0]
-
-    assert read_with_unpainted_text(600) == LETTER
-    text = read_with_unpainted_text(700)
+@pytest.mark.xfail(reason="a DOCX file has no positions of text", raises=KnownIssueError, strict=True)
+def test_text_under_a_text_box_is_not_shared(tmp_path):
+    content = create_with_shape(f"<a:solidFill>{WHITE}</a:solidFill>", text="Withheld")
+    text, _ = read_file(tmp_path, ".docx", content)
     with detect_known_issue():
         assert "Varga" not in text
 
 
-@pytest.mark.xfail(reason="the table is taken for a form", raises=KnownIssueError, strict=True)
-@pytest.mark.parametrize("delimiter", ["\t", " | "])
-def test_embedded_table_with_plain_headers_shares_no_private_row(tmp_path, delimiter):
-    def read_table(flag):
-        rows = [("Customer", "Finding", "Private"), ("Rossi", "Cleared", "No"), ("Varga", "Informant", flag)]
-        return read_file(tmp_path, ".txt", "\n".join(map(delimiter.join, rows)))[0]
+@pytest.mark.xfail(reason="an OCR program stores its text so", raises=KnownIssueError, strict=True)
+def test_unpainted_text_over_a_picture_is_not_shared(tmp_path):
+    def draw_page(canvas):
+        draw_letter(canvas)
+        draw_card(canvas)
+        canvas.drawString(120, 350, SECRET, mode=3)
 
-    assert read_table("true").startswith("rejected: the file holds a table")
-    text = read_table("Yes")
+    text, _ = read_file(tmp_path, ".pdf", draw_pdf(draw_page))
     with detect_known_issue():
         assert "Varga" not in text
 
 
-@pytest.mark.xfail(reason="only the first ids give the widths", raises=KnownIssueError, strict=True)
-def test_row_with_an_unsampled_id_width_gets_no_second_copy(monkeypatch):
-    monkeypatch.setattr(spellings, "_SAMPLED_IDS", 1)
-    site = MemorySite()
-    site.load_rows({"id": "007", "text": "sampled"})
-    site.load_rows({"id": "000902", "text": "unsampled"})
-    with suppress(InvalidRequestError):
-        site.load_rows({"id": "7", "text": "sampled"})
-    assert len(site.documents) == 2
-    with suppress(InvalidRequestError):
-        site.load_rows({"id": "902", "text": "unsampled"})
+@pytest.mark.xfail(reason="the same text is a form with two fields", raises=KnownIssueError, strict=True)
+def test_embedded_table_with_one_row_and_two_plain_headers_shares_no_private_row(tmp_path):
+    text, _ = read_file(tmp_path, ".txt", "Informant\tPrivate\nVarga\tYes")
     with detect_known_issue():
-        assert len(site.documents) == 2
+        assert "Varga" not in text

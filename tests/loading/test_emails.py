@@ -157,3 +157,13 @@ def test_invitation_is_unfolded(tmp_path):
 )
 def test_style_of_another_device_hides_nothing(tmp_path, style):
     assert read_body(tmp_path, "text/html", f"{style}<p>Shown".encode()) == ("Shown", "")
+
+
+def test_opaque_layer_rejects_a_shared_message(tmp_path):
+    def read_with_layer(style):
+        html = f'<p>Ilona Varga</p><div style="top:0;width:99px;height:20px;{style}"></div>'
+        return read_file(tmp_path, ".eml", bytes(create_email(html, subtype="html")))[0]
+
+    assert read_with_layer("position:absolute;background:#000").startswith("rejected: an opaque shape")
+    for style in ("position:absolute", "background:#000", "position:absolute;background:red;z-index:-1"):
+        assert read_with_layer(style).endswith("Ilona Varga")

@@ -109,6 +109,17 @@ HIDING_FILES = {
         LAYER["catalog"],
         "/XObject <</X 6 0 R>>",
     ),
+    **{
+        name: lambda content=content: write_pdf(content, resources="/ExtGState <</G <</ca 0>>>>")
+        for name, content in {
+            "unpainted text over other text": f"{show_text(LETTER)} 3 Tr {show_text(SECRET)}",
+            "transparent text over other text": f"{show_text(LETTER)} /G gs {show_text(SECRET)}",
+            "white text under other text": f"1 g {show_text(SECRET)} 0 g {show_text(LETTER)}",
+            "white text on a rule": f"{show_text(LETTER)} 60 603 200 0.8 re f 1 g {show_text(SECRET, 600)}",
+            "unpainted on a rule": f"{show_text(LETTER)} 60 603 200 0.8 re f 3 Tr {show_text(SECRET, 600)}",
+            "label on a black highlight": f"50 690 400 30 re f {show_text(SECRET)} 1 g {show_text(LETTER)}",
+        }.items()
+    },
     "black annotation": lambda: write_pdf(
         show_text(LETTER) + show_text(SECRET, 600),
         page="/Annots [<</Subtype/Square /Rect [55 594 200 614] /IC [0 0 0] /C [0 0 0] /F 4>>]",
@@ -290,3 +301,49 @@ def test_right_to_left_word_is_in_reading_order(tmp_path, is_marked):
     )
     content = content.replace(b"/Subtype/Type1", b"/Subtype/Type1 /ToUnicode 5 0 R")
     assert read_file(tmp_path, ".pdf", content) == (word, "")
+
+
+def test_picture_over_most_of_a_page_hides_its_text(tmp_path):
+    def draw_page(canvas):
+        draw_letter(canvas)
+        canvas.drawString(60, 300, SECRET)
+        canvas.drawImage(SCAN, 0, 0, 595, 600)
+
+    text, warnings = read_file(tmp_path, ".pdf", draw_pdf(draw_page))
+    assert text == LETTER and "hidden content is not loaded" in warnings
+
+
+def test_unpainted_text_over_a_plain_background_image_is_hidden(tmp_path):
+    def draw_page(canvas):
+        canvas.drawImage(ImageReader(Image.new("L", (20, 28), 230)), 0, 0, *A4)
+        for index in range(5):
+            canvas.drawString(60, 700 - 20 * index, LETTER)
+        canvas.drawString(60, 700, SECRET, mode=3)
+
+    assert read_file(tmp_path, ".pdf", draw_pdf(draw_page))[0].split() == 5 * LETTER.split()
+
+
+@pytest.mark.parametrize(
+    ("header", "footer", "footer_mm"),
+    [("", "Page {}", 10), ("North Bank, page {}", "", 10), ("North Bank", "Confidential\n{} of 2", 45)],
+)
+def test_header_and_footer_divide_no_name(tmp_path, header, footer, footer_mm):
+    class Document(FPDF):
+        def header(self):
+            if header and self.page_no() > 1:
+                self.cell(0, 5, header.format(self.page_no()))
+                self.ln(15)
+
+        def footer(self):
+            self.set_y(-footer_mm)
+            self.multi_cell(0, 5, footer.format(self.page_no()))
+
+    document = Document()
+    document.set_font("helvetica")
+    document.add_page()
+    lines = [f"Payment {index * 7919} of {index} March" for index in range(44)]
+    document.multi_cell(0, 5, "\n".join([*lines, "was sent to Ilona"]))
+    document.add_page()
+    document.multi_cell(0, 5, "Varga in cash.\nThe account is closed.")
+    text, _ = read_file(tmp_path, ".pdf", bytes(document.output()))
+    assert text.endswith("\n\nwas sent to Ilona\nVarga in cash.") and "\n".join(lines) in text

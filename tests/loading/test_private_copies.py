@@ -126,7 +126,7 @@ def test_row_is_not_stored_beside_an_equivalent_id(stored_id, row_id, private, t
 
 @pytest.mark.parametrize("is_stored_private", [False, True])
 def test_flag_is_kept_for_an_id_whose_width_is_not_sampled(monkeypatch, is_stored_private):
-    monkeypatch.setattr(spellings, "_SAMPLED_IDS", 0)
+    monkeypatch.setattr(spellings, "_MIN_LISTED_IDS", 0)
     site = MemorySite()
     site.load_rows({"id": "000902", "text": "old", "private": is_stored_private})
     assert (
@@ -138,3 +138,15 @@ def test_numbers_that_differ_in_their_zeros_can_be_separate_rows():
     site, row = MemorySite(), {"id": "007", "case_id": "A", "text": "first"}
     site.load_rows(row)
     assert site.load_rows(row, row | {"id": "07"}) == site.load_rows(row | {"id": "7", "case_id": "B"}) == []
+
+
+@pytest.mark.parametrize("listed_count", [0, 10])
+def test_row_without_its_zeros_gets_no_second_copy_at_a_site_of_any_size(monkeypatch, listed_count):
+    monkeypatch.setattr(spellings, "_MIN_LISTED_IDS", listed_count)
+    site = MemorySite()
+    for row_id in ("007", "a", "b", "000902"):
+        site.load_rows({"id": row_id, "text": "text"})
+    for row_id in ("7", "902"):
+        (rejection,) = site.load_rows({"id": row_id, "text": "text"})
+        assert "may be one row" in rejection.detail
+    assert len(site.documents) == 4

@@ -30,7 +30,7 @@ EXPECTED_DOCUMENTS = [
     "content",
     [
         'id,text,account_no\n007,"café, cash\nsecond line",00123\n008,wire,\n',
-        '\ufeffsep=;\r\nID;Text;Account No\r\n007;"café, cash\r\nsecond line";00123\r\n;;\r\n008;wire;',
+        '\ufeffsep=;\r\nID;Text;Account No\r\n007;"café, cash\nsecond line";00123\r\n;;\r\n008;wire;',
         'Q2, May\n\n\tid \t TEXT\taccount-no\t\n\t007\t"café, cash\nsecond line"\t00123\n\n\t008\twire\t\n',
         'id|text|account_no\n007|"café, cash\nsecond line"|="00123"\nid|text|account_no\n008|wire|\n',
     ],

@@ -12,7 +12,7 @@ from docx.shared import Cm, RGBColor
 from PIL import Image
 
 from tenbridge.loading.options import HiddenContent
-from tests.loading.office_files import convert_to_strict, create_docx, replace_in_archive
+from tests.loading.office_files import convert_to_strict, create_docx, create_email, replace_in_archive
 from tests.loading.support import read_file
 
 SCHEMAS = "http://schemas.openxmlformats.org"
@@ -203,3 +203,59 @@ def test_deleted_paragraph_mark_joins_its_paragraphs(tmp_path):
         "Varga",
         "",
     )
+
+
+BLACK, WHITE = '<a:srgbClr val="000000"/>', '<a:schemeClr val="bg1"/>'
+NO_OUTLINE = "<a:ln><a:noFill/></a:ln>"
+
+
+def create_with_shape(properties, text="", anchor="", wrapping="wrapNone", size=(1_500_000, 200_000)):
+    """A rectangle as Word writes it, whose style gives it a fill and an outline."""
+    return create_with_element(
+        f'<w:drawing><x:anchor {anchor}><x:extent cx="{size[0]}" cy="{size[1]}"/><x:{wrapping}/><a:graphic>'
+        f'<a:graphicData><x:wsp><x:spPr><a:prstGeom prst="rect"/>{properties}</x:spPr><x:style>'
+        '<a:lnRef idx="2"><a:schemeClr val="accent1"/></a:lnRef>'
+        '<a:fillRef idx="1"><a:schemeClr val="accent1"/></a:fillRef></x:style>'
+        f"<x:txbx><w:txbxContent><w:p><w:r><w:t>{text}</w:t></w:r></w:p></w:txbxContent></x:txbx>"
+        "</x:wsp></a:graphicData></a:graphic></x:anchor></w:drawing>"
+    )
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        create_with_shape(""),
+        create_with_shape(f"<a:solidFill>{BLACK}</a:solidFill>", text="Withheld"),
+        create_with_shape(f"<a:solidFill>{WHITE}</a:solidFill>{NO_OUTLINE}"),
+        create_with_element(
+            '<w:pict><x:rect style="position:absolute;width:4in;height:9pt" fillcolor="black [1]"/></w:pict>'
+        ),
+    ],
+    ids=["default", "labelled", "white", "VML"],
+)
+def test_shape_that_may_cover_text_rejects_a_shared_file(tmp_path, content):
+    assert read_file(tmp_path, ".docx", content)[0].startswith("rejected: an opaque shape in the document")
+    assert "Varga" in read_file(tmp_path, ".docx", content, default_flag=True)[0]
+    assert "Varga" in read_file(tmp_path, ".docx", content, hidden_content=HiddenContent.LOAD)[0]
+    (message := create_email("See the report.")).add_attachment(
+        content, "application", "zip", filename="a.docx"
+    )
+    assert "opaque shape in attachment='a.docx'" in read_file(tmp_path, ".eml", bytes(message))[0]
+
+
+@pytest.mark.parametrize(
+    ("properties", "options"),
+    [
+        ("<a:noFill/>", {}),
+        ('<a:solidFill><a:srgbClr val="FFFF00"><a:alpha val="40000"/></a:srgbClr></a:solidFill>', {}),
+        (f"<a:solidFill>{WHITE}</a:solidFill>", {}),
+        ("", {"text": "Urgent"}),
+        ("", {"anchor": 'behindDoc="1"'}),
+        ("", {"wrapping": "wrapSquare"}),
+        ("", {"size": (5_000_000, 20_000)}),
+        ("", {"size": (130_000, 130_000)}),
+    ],
+)
+def test_frame_highlight_or_layout_shape_covers_no_text(tmp_path, properties, options):
+    text, warnings = read_file(tmp_path, ".docx", create_with_shape(properties, **options))
+    assert text.startswith("IlonaVarga") and not warnings

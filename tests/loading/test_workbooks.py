@@ -5,6 +5,7 @@ import io
 
 import pytest
 import xlsxwriter
+from PIL import Image
 
 from tenbridge.loading.options import HiddenContent
 from tests.loading.memory_site import MemorySite
@@ -303,3 +304,66 @@ def test_private_row_is_recognised_under_any_header(tmp_path, text):
 )
 def test_form_with_the_value_private_is_no_table_with_a_flag(tmp_path, text):
     assert read_file(tmp_path, ".txt", text) == (text, "")
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "Customer\tFinding\tPrivate\nVarga\tInformant\tYes",
+        "Customer | Finding | Private\nRossi | Cleared | unknown\nVarga | Informant | 1",
+        "Private | Customer\nYes | Varga",
+        "Customer\tPrivate\nRossi\tNo\nVarga\tYes",
+        "Customer | Day | Finding | Private\nRossi | Monday | Cleared | No\nVarga | Friday | Informant | Yes",
+        "Customer, Finding, Private\nRossi, Cleared, No\nVarga, Informant, Yes",
+    ],
+)
+def test_private_row_is_recognised_under_plain_headers(tmp_path, text):
+    assert read_file(tmp_path, ".txt", text)[0].startswith("rejected: the file holds a table")
+
+
+def insert_box(sheet, cell, width=60, height=18, **options):
+    sheet.insert_textbox(cell, "", {"width": width, "height": height, "fill": {"color": "black"}, **options})
+
+
+def insert_picture(sheet, cell):
+    Image.new("L", (60, 18)).save(output := io.BytesIO(), "png")
+    sheet.insert_image(cell, "picture.png", {"image_data": output})
+
+
+@pytest.mark.parametrize("insert_cover", [insert_box, insert_picture])
+def test_cell_under_a_shape_is_hidden(tmp_path, write_workbook, insert_cover):
+    rows = [HEADER, ["a", "Cash", None, "secret"], ["b", "Wire", None, "north"]]
+    path = write_workbook(rows, lambda _, sheet: insert_cover(sheet, "D2"))
+    assert "cell of column='branch' is hidden" in get_structural_error(path).cause
+    text, warnings = read_file(tmp_path, ".xlsx", path.read_bytes(), workbooks_as_text=True)
+    assert "a | Cash\nb | Wire | north" in text and "hidden content" in warnings
+
+
+def test_shape_hides_a_text_that_extends_under_it(tmp_path):
+    def change_workbook(workbook, sheet):
+        insert_box(sheet, "C1", height=60)
+        sheet.write("A3", "A wrapped text does not leave its cell", workbook.add_format({"text_wrap": True}))
+
+    content = create_workbook([["The informant of this case is Ilona Varga"], ["Short"]], change_workbook)
+    text, _ = read_file(tmp_path, ".xlsx", content, workbooks_as_text=True)
+    assert "Varga" not in text and "Short\nA wrapped text" in text
+
+
+def test_frame_and_adjacent_shape_hide_no_cell(write_workbook):
+    def change_workbook(_, sheet):
+        insert_box(sheet, "D2", fill={"none": True})
+        insert_box(sheet, "D2", x_offset=60)
+        insert_box(sheet, "B2", y_offset=17)
+
+    documents, _ = map_input(write_workbook([HEADER, ["a", "Cash", None, "north"]], change_workbook))
+    assert documents == [{"id": "a", "text": "Cash", "metadata": {"branch": "north"}}]
+
+
+def test_option_that_names_a_column_shares_no_hidden_cell_of_it(write_workbook):
+    path = write_workbook([["id", "note"], ["a", "secret"]], lambda _, sheet: insert_box(sheet, "B2"))
+    assert "cell of column='note' is hidden" in get_structural_error(path, text_columns=("note",)).cause
+
+
+def test_number_of_a_text_that_may_have_lost_digits_gives_a_warning(tmp_path):
+    content = create_workbook([["Card"], [4417123456789110]])
+    assert "may have lost" in read_file(tmp_path, ".xlsx", content, workbooks_as_text=True)[1]

@@ -14,7 +14,12 @@ _QUOTED_CHARACTERS = re.compile(r'[,;"\t\r\n]')
 # If it expects no commas, it ignores the quotes, and starts a cell after each of these separators.
 _FRAGMENT_START = re.compile(r'[;\t\r\n](?=[ "]*(?:(==?(?!=) *\S)|[=+\-@]))')
 # A function call, a reference to a file or program, or an operator that joins the row's next cell.
-_FORMULA_SYNTAX = re.compile(r"""[^\W\d]\((?!e?s\))|' *!|![\w']|[&+\-*/^<>=(] *"$""")
+_FORMULA_SYNTAX = re.compile(
+    r"""[^\W\d]\d{0,3}\((?!e?s\))|' *!|![\w']|[&+\-*/^<>=(] *"$"""
+    # Prose has a space before a bracket, so that counts only after a function that leaves the spreadsheet.
+    r"|\b(?:hyperlink|webservice|dde|rtd|image|import(?:data|feed|html|range|xml)) +\(",
+    re.IGNORECASE,
+)
 _LINE = re.compile(r"[\r\n]?[^\r\n]*")
 
 

@@ -66,7 +66,7 @@ def _read_rows(
             cells = [match[1] if (match := _TEXT_FORMULA.fullmatch(cell)) else cell for cell in cells]
         if not any(cells) or headers.is_repeated_header(number, cells):
             continue
-        if record_lines[-1][-1] != "\n":
+        if record_lines[-1][-1] not in "\r\n":
             _check_last_row(number, cells, record_lines[-1], header)
         if len(cells) != widths.confirmed_width:
             widths.check_row(number, cells)
@@ -83,6 +83,8 @@ def _read_rows(
                 "written; export the table as CSV to keep its line breaks"
             )
         row = Row(header.file_name, number, values)
+        if len(record_lines) > 1:
+            row.has_quoted_carriage_return = any("\r" in each for each in cells)
         if id_index is not None and raw_cells[id_index] != cells[id_index]:
             row.padded_id = _get_padded_cell(raw_cells, cells, id_index, record_lines[-1])
         yield row
@@ -166,7 +168,7 @@ def _check_last_row(line_number: int, cells: list[str], line: str, header: Heade
 
 def _skip_footer(lines: Iterator[str], footer_line_count: int, header: Header) -> Iterator[str]:
     """Omit the last `footer_line_count` lines that are not empty, and refuse a private row among them."""
-    padding = f" \t\n{header.delimiter}"
+    padding = f" \t\r\n{header.delimiter}"
     buffer: deque[str] = deque()
     filled_count, first_line = 0, header.last_line + 1
     for line in lines:
@@ -191,5 +193,5 @@ def _get_padded_cell(raw_cells: list[str], cells: list[str], index: int, last_li
     """Spaces after a delimiter and the line break are no padding, unless quotes enclose them."""
     cell = raw_cells[index]
     if f'"{cell}"' not in last_line:
-        cell = cell.lstrip(" ").removesuffix("\n")
+        cell = cell.lstrip(" ").rstrip("\r\n")
     return cell if cell != cells[index] == cell.strip() else None

@@ -57,6 +57,7 @@ class InputRow(msgspec.Struct, gc=False):
     base_id: str | None = None
     former_id: str | None = None
     other_id: str | None = None
+    has_quoted_carriage_return: bool = False
     content_offset: int = 0
     content_size: int = 0
     document_count: int = 0

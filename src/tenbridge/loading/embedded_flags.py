@@ -1,4 +1,4 @@
-"""Recognises a table with private rows in a text file, which is shared as a whole.
+"""Recognises a table with private rows, or covered text, in a text file, which is shared as a whole.
 
 This is a heuristic, so its only effect is a rejection or a warning.
 """
@@ -29,7 +29,12 @@ _MAX_FLAG_COLUMNS = 16
 def check_embedded_flags(row: Row, options: LoadOptions, on_warning: Callable[[str], None]) -> None:
     """Set the `defect` of a text file's row, unless it is private or `options.default_flag` shares it."""
     is_private = BOOLEANS.get(str(row.values.get(options.private_name)).lower(), options.default_flag)
-    if is_private or not _has_private_row(row.values["text"]):
+    if row.covered_part and not is_private:
+        row.defect = (
+            f"an opaque shape in {row.covered_part} may cover text, which would be shared; delete that text "
+            "and the shape, export the file as PDF, make it private, or pass --hidden-content load"
+        )
+    if is_private or row.defect or not _has_private_row(row.values["text"]):
         return
     cause = "the file holds a table with a private row"
     if options.default_flag is False:
@@ -61,15 +66,23 @@ def _has_private_row(text: str) -> bool:
 
 
 def _is_header(line: str, delimiter: str, names: list[str]) -> bool:
-    """Unlike a form or prose, an export names its id or text, has names like `case_no`, or is plain CSV."""
+    """Unlike a form or prose, an export names its id or text, has names like `case_no`, or is plain CSV.
+
+    A form's cells are pairs of a label and a value, and `Private` is a value.
+    """
     if any(each[:1].isdigit() for each in names):
         return False
-    is_csv = delimiter in ",;" and f"{delimiter} " not in line
-    return is_csv or any("_" in each or _RECORD_COLUMN.fullmatch(each) for each in names)
+    if delimiter in ",;":
+        is_table = f"{delimiter} " not in line
+    else:
+        is_table = len(names) % 2 == 1 or any(map(is_flag_name, names[::2]))
+    return is_table or any("_" in each or _RECORD_COLUMN.fullmatch(each) for each in names)
 
 
 def _has_true_cell(text: str, delimiter: str, index: int, width: int, is_header: bool) -> bool:
-    """A form says `Yes` or `1` too, so without `is_header` only `true` counts."""
+    """A form says `Yes` or `1` too, so without `is_header` those need a column that is mostly flags."""
+    row_count = flag_count = 0
+    has_true_flag = False
     is_cell_text = delimiter == "|"
     lines = io.StringIO(text, newline="")
     with suppress(csv.Error):
@@ -81,6 +94,11 @@ def _has_true_cell(text: str, delimiter: str, index: int, width: int, is_header:
             flags = [each.strip() for each in cells[start : index + 1]]
             if "true" in flags or (is_header and any(map(BOOLEANS.get, flags))):
                 return True
+            if len(cells) == width:
+                row_count, flag_count = row_count + 1, flag_count + (flags[0] in BOOLEANS)
+                has_true_flag |= bool(BOOLEANS.get(flags[0]))
+                if has_true_flag and flag_count > max(1, row_count / 2):
+                    return True
             # Two columns with another value are the labels and values of a form.
             if width == 2 and not all(each in BOOLEANS or each in _EMPTY_CELLS for each in flags):
                 is_header = False

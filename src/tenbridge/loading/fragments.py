@@ -5,7 +5,7 @@ These are heuristics, so their only effect is a refusal of the input.
 
 from tenbridge.loading.headers import Header
 from tenbridge.loading.rows import MalformedInputError
-from tenbridge.loading.values import BOOLEANS
+from tenbridge.loading.values import BOOLEANS, convert_line_ends
 
 
 class FragmentDetector:
@@ -61,7 +61,7 @@ def contains_private_line(quoted_cells: list[str], header: Header) -> bool:
         return False
     is_private = BOOLEANS.get(header.get_flag_cell(quoted_cells))
     for index, value in enumerate(quoted_cells[: len(header.columns)]):
-        if "\n" not in value:
+        if "\n" not in (value := convert_line_ends(value)):
             continue
         first_row, *rows = (line.split(header.delimiter) for line in value.split("\n"))
         if not is_private:

@@ -25,18 +25,25 @@ class HiddenCellFilter:
         key_columns = {options.id_name, options.case_name, options.private_name}
         # An option that names a column selects it, and `--metadata` leaves out all others.
         stored_columns = options.text_names if options.metadata_columns else header.columns
-        self._checked_columns = set(stored_columns) - {"", *key_columns, *options.list_named_columns()}
+        self._shared_columns = {*stored_columns, *options.list_named_columns()} - {"", *key_columns}
+        self._checked_columns = self._shared_columns - set(options.list_named_columns())
         self._skipped_row_count = 0
         self._skipped_columns: dict[str, None] = {}
 
     def filter_values(self, row: SheetRow, values: dict[str, Any]) -> bool:
         """Remove the hidden ones of `values`, and return whether the row is loaded."""
         is_hidden = row.is_hidden or self._is_sheet_hidden
-        if not (is_hidden or row.hidden_indexes) or self._options.hidden_content == HiddenContent.LOAD:
+        if (
+            not (is_hidden or row.hidden_indexes or row.hidden_column_indexes)
+            or self._options.hidden_content == HiddenContent.LOAD
+        ):
             return True
-        columns = self._header.columns
-        names = [columns[index] for index in row.hidden_indexes if index < len(columns)]
-        names = [name for name in names if name in self._checked_columns]
+        names = [
+            name
+            for index, name in enumerate(self._header.columns)
+            if (index in row.hidden_indexes and name in self._shared_columns)
+            or (index in row.hidden_column_indexes and name in self._checked_columns)
+        ]
         if not (is_hidden or names) or self._may_be_private(values):
             return True
         if self._options.hidden_content is None:

@@ -136,12 +136,18 @@ class InputReader:
             result = self._extractor.read_text(file, stream, input_format)
             for warning in result.warnings:
                 self._on_warning(f"{file.name}: {warning}")
-            yield _create_file_row(file, name, result.text)
+            row = _create_file_row(file, name, result.text)
+            row.covered_part = result.covered_part
+            yield row
             return
         if input_format == InputFormat.XLSX:
             yield from read_tables(file, self._extractor.read_sheets(file, stream), options, self._on_warning)
             return
-        with io.TextIOWrapper(stream, _select_encoding(file, stream.peek(4), options)) as text:
+        # A quoted CSV value keeps its line ends.
+        newline = "" if input_format == InputFormat.CSV else None
+        with io.TextIOWrapper(
+            stream, _select_encoding(file, stream.peek(4), options), newline=newline
+        ) as text:
             if input_format == InputFormat.TEXT:
                 yield _read_text_file(file, name, text)
             elif input_format == InputFormat.CSV:

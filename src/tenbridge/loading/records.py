@@ -92,7 +92,7 @@ def _read_dump_records(lines: Iterator[str], line_number: int, header: Header) -
             break
         yield line_number, line.split(delimiter), [line]
         line_number += 1
-    with SpooledTemporaryFile(_MAX_BUFFERED_BYTES, "w+", encoding="utf-8", newline="\n") as buffer:
+    with SpooledTemporaryFile(_MAX_BUFFERED_BYTES, "w+", encoding="utf-8", newline="") as buffer:
         is_literal = True
         for line in lines:
             buffer.write(line)

@@ -47,6 +47,9 @@ class Row(Struct, gc=False):
     padded_id: str | None = None
     directory_index: int | None = None
     has_merged_id: bool = False
+    has_quoted_carriage_return: bool = False
+    # The part of a text file with a shape that may cover some of its text.
+    covered_part: str | None = None
 
 
 class Rejection(Struct, frozen=True):

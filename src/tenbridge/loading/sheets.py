@@ -11,9 +11,7 @@ from tenbridge.loading.hidden_cells import HiddenCellFilter
 from tenbridge.loading.options import HiddenContent, LoadOptions
 from tenbridge.loading.rows import InputFile, MalformedInputError, Row, check_columns
 from tenbridge.loading.title_rows import TitleFlagDetector, report_skipped_table
-
-# A spreadsheet replaces the further digits of a number with zeros.
-_KEPT_DIGITS = 15
+from tenbridge.loading.values import KEPT_DIGITS, may_be_rounded
 
 
 def read_tables(
@@ -82,14 +80,14 @@ def _read_table(
             if (name := header.columns[index]) in exact_columns and name not in options.text_names:
                 values[name] = value
         values.pop("", None)
-        for name in [name for name, value in values.items() if type(value) is int and _may_be_rounded(value)]:
+        for name in [name for name, value in values.items() if may_be_rounded(value)]:
             if name in exact_columns:
                 # The notation in which a CSV file shows such a number, and which `read_row_id` refuses.
-                values[name] = f"{values[name]:.{_KEPT_DIGITS - 1}E}"
+                values[name] = f"{values[name]:.{KEPT_DIGITS - 1}E}"
             elif name in unreported_columns:
                 unreported_columns.remove(name)
                 on_warning(
-                    f"{header.file_name}:{number}: a number in column={name!r} has over {_KEPT_DIGITS} "
+                    f"{header.file_name}:{number}: a number in column={name!r} has over {KEPT_DIGITS} "
                     "digits, and may have lost the last ones; export that column as text"
                 )
         if hidden_cells.filter_values(row, values):
@@ -120,10 +118,6 @@ def _list_names(row: SheetRow) -> list[str]:
     """A merged cell names its first column."""
     copy_indexes = set(row.left_copy_indexes)
     return ["" if index in copy_indexes else each for index, each in enumerate(_format_cells(row.cells))]
-
-
-def _may_be_rounded(value: int) -> bool:
-    return set(str(abs(value))[_KEPT_DIGITS:]) == {"0"}
 
 
 def _format_cells(cells: list[Cell]) -> list[str]:

@@ -18,7 +18,7 @@ from tenbridge.loading.inventory import Inventory
 from tenbridge.loading.stored_rows import StoredRows, get_stored_case_id
 from tenbridge.protocol.padding import remove_id_padding
 
-_SAMPLED_IDS = 10_000
+_MIN_LISTED_IDS = 10_000
 
 
 def adopt_written_ids(client: Client, inventory: Inventory, *, are_pairs: bool) -> None:
@@ -35,12 +35,18 @@ def adopt_written_ids(client: Client, inventory: Inventory, *, are_pairs: bool) 
         inventory.update_rows(rows)
 
 
-def sample_id_widths(client: Client, inventory: Inventory) -> set[int]:
-    """Return the widths of the site's first ids that have leading zeros, if the input has numeric ids."""
-    if not inventory.select_value("SELECT 1 FROM rows WHERE id >= '0' AND id < ':'"):
+def find_id_widths(client: Client, inventory: Inventory) -> set[int]:
+    """Return at least the widths of the site's ids that have leading zeros, if the input has numeric ids.
+
+    The site is listed only as long as that costs less than the lookups of every width.
+    """
+    statement = "SELECT count(*) FROM rows WHERE id >= '0' AND id < ':' AND id NOT GLOB '*[^0-9.,]*'"
+    if not (row_count := inventory.select_value(statement)):
         return set()
-    ids = (each.id for each in islice(client.iterate_documents(), _SAMPLED_IDS))
-    return {len(each) for each in ids if each.startswith("0") and each.isdecimal()}
+    documents = iter(client.iterate_documents())
+    ids = (each.id for each in islice(documents, _MIN_LISTED_IDS + row_count))
+    widths = {len(each) for each in ids if each.startswith("0") and each.isdecimal()}
+    return widths if next(documents, None) is None else {*widths, *ALL_ID_WIDTHS}
 
 
 class IdSpellings:

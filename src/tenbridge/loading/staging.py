@@ -20,6 +20,8 @@ from tenbridge.loading.identifiers import get_case_value, is_within_id_limit, no
 from tenbridge.loading.inventory import Inventory
 from tenbridge.loading.mapping import MappedRow
 from tenbridge.loading.options import CASE_FIELD, DEFAULT_CHUNK_SIZE, LoadOptions
+from tenbridge.loading.stored_rows import StoredRows
+from tenbridge.loading.values import convert_line_ends
 from tenbridge.protocol.api import DocumentLine
 from tenbridge.protocol.chunk_ids import get_parent_id
 from tenbridge.protocol.document_limits import create_record
@@ -50,6 +52,7 @@ class RowStager:
             IdSource.COLUMN,
             mapped.case_id,
             mapped.private,
+            has_quoted_carriage_return=source.has_quoted_carriage_return,
         )
         self._identify_row(row, mapped)
         content = None
@@ -68,6 +71,24 @@ class RowStager:
             # The text identifies the stored copy of a rejected numbered row.
             content = Content(mapped.text.encode(errors="replace").decode())
         inventory.add_row(row, content)
+
+    def keep_stored_line_ends(self, row: InputRow, stored: StoredRows) -> None:
+        """Earlier releases stored a quoted CR as LF. A changed text would lose its pairs and approvals."""
+        content, documents = self._inventory.read_content(row), stored.list_chunks(row.get_id())
+        values = [value for each in documents for value in (each.text, *each.metadata.values())]
+        text = convert_line_ends(content.text)
+        if any(type(each) is str and "\r" in each for each in values) or not stored.has_text(
+            row.get_id(), text
+        ):
+            return
+        metadata = {
+            name: convert_line_ends(value) if type(value) is str else value
+            for name, value in content.decode_metadata().items()
+        }
+        size = self._options.chunk_size
+        spans = _locate_chunks(text, split_text(text, size)) if size and len(text) > size else None
+        self._inventory.replace_content(row, Content(text, encode_json(metadata), content.source, spans))
+        row.document_count = len(spans) if spans else 1
 
     def _identify_row(self, row: InputRow, mapped: MappedRow) -> None:
         """A rejected row takes its number too, so that the later rows keep their ids."""

@@ -21,8 +21,8 @@ from tenbridge.loading.rows import Rejection, Row
 from tenbridge.loading.spellings import (
     IdSpellings,
     adopt_written_ids,
+    find_id_widths,
     reject_respelled_rows,
-    sample_id_widths,
 )
 from tenbridge.loading.staging import RowStager
 from tenbridge.loading.stored_rows import StoredRows
@@ -43,12 +43,13 @@ class InputValidator:
         self._options = options
         self._inventory = inventory
         self._numbered_rows = NumberedRowChecker(options)
+        self._stager = RowStager(options, inventory)
 
     def read_input(self, rows: Iterable[Row]) -> None:
         options, inventory = self._options, self._inventory
-        mapper, stager = RowMapper(options), RowStager(options, inventory)
+        mapper = RowMapper(options)
         for row in rows:
-            stager.add_row(mapper.map_row(row))
+            self._stager.add_row(mapper.map_row(row))
         if options.expected_row_count not in (None, inventory.row_count):
             raise InvalidRequestError(
                 f"the input has {inventory.row_count} rows, but --expect-rows is {options.expected_row_count}"
@@ -68,7 +69,7 @@ class InputValidator:
             inventory.database.execute("UPDATE rows SET private = 1 WHERE private IS NULL")
         reject_respelled_rows(client, inventory)
         batches = inventory.list_batches("error IS NULL")
-        fetch_batch = partial(self._fetch_batch, id_widths=sample_id_widths(client, inventory))
+        fetch_batch = partial(self._fetch_batch, id_widths=find_id_widths(client, inventory))
         for rows, (spellings, stored) in map_concurrently(fetch_batch, batches, options.concurrency):
             if stored.documents or spellings.list_respelled_ids() or any(map(_needs_stored_row, rows)):
                 inventory.update_rows([row for row in rows if self._check_row(row, spellings, stored)])
@@ -126,6 +127,8 @@ class InputValidator:
     def _check_row(self, row: InputRow, spellings: IdSpellings, stored: StoredRows) -> bool:
         """Return whether `row` has changed."""
         previous_fields = astuple(row)
+        if row.has_quoted_carriage_return:
+            self._stager.keep_stored_line_ends(row, stored)
         spellings.check_row(row, self._inventory, stored)
         if row.error is None and row.id_source == IdSource.POSITION:
             self._numbered_rows.check_row(row, self._inventory.read_content(row), stored)
@@ -153,4 +156,6 @@ class InputValidator:
 
 
 def _needs_stored_row(row: InputRow) -> bool:
-    return row.id_source == IdSource.POSITION or bool(row.former_id or get_parent_id(row.get_id()))
+    return row.id_source == IdSource.POSITION or bool(
+        row.has_quoted_carriage_return or row.former_id or get_parent_id(row.get_id())
+    )

@@ -30,6 +30,8 @@ _SCIENTIFIC_NUMBER = re.compile(r"\d([.,]\d+)?[eE][+-]?\d{1,2}", re.ASCII)
 _MAX_NUMBER_LENGTH = 40
 INEXACT_NUMBER_ERROR = "has more digits than a double keeps; round it, or store it as a string"
 OPPOSITE_FLAGS = {"true": "false", "t": "f", "yes": "no", "y": "n", "1": "0", "1.0": "0.0"}
+# A spreadsheet replaces the further digits of a number with zeros.
+KEPT_DIGITS = 15
 BOOLEANS = dict.fromkeys(OPPOSITE_FLAGS, True) | dict.fromkeys(OPPOSITE_FLAGS.values(), False)
 
 
@@ -84,3 +86,12 @@ def _parse_literal(literal: str) -> int | float:
     if isinstance(number := decode_number(literal), InexactNumber):
         raise ValueError(INEXACT_NUMBER_ERROR)
     return number
+
+
+def convert_line_ends(text: str) -> str:
+    """Replace CRLF and CR with LF."""
+    return text.replace("\r\n", "\n").replace("\r", "\n")
+
+
+def may_be_rounded(cell: object) -> bool:
+    return type(cell) is int and set(str(abs(cell))[KEPT_DIGITS:]) == {"0"}

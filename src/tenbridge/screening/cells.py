@@ -5,10 +5,8 @@ import unicodedata
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
 
+from tenbridge.loading.values import KEPT_DIGITS
 from tenbridge.terms.text import find_identifiers
-
-# A spreadsheet replaces the further digits of a number with zeros.
-KEPT_DIGITS = 15
 
 # How databases, data frames and forms write a missing value.
 _PLACEHOLDER = re.compile(

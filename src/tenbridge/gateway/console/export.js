@@ -8,7 +8,11 @@ const COLUMNS = ["site", "id", "score", "match", "matched", "model_version", "te
 const FORMULA_START = /^[\s=+\-@\uff1d\uff0b\uff0d\uff20]/;
 const ALTERED_NUMBER = /^(?!(?:0|[1-9]\d{0,10})$)\d[\d\s.,:/%eE+-]*$/;
 const FRAGMENT_START = /[;\t\r\n](?=[ "]*(?:(==?(?!=) *\S)|[=+\-@]))/g;
-const FORMULA_SYNTAX = /[\p{L}_]\((?!e?s\))|' *!|![\p{L}\p{N}_']|[&+\-*/^<>=(] *"$/gu;
+const FORMULA_SYNTAX = new RegExp(
+  String.raw`[\p{L}_]\d{0,3}\((?!e?s\))|' *!|![\p{L}\p{N}_']|[&+\-*/^<>=(] *"$` +
+    String.raw`|\b(?:hyperlink|webservice|dde|rtd|image|import(?:data|feed|html|range|xml)) +\(`,
+  "giu",
+);
 const LINE = /[\r\n]?[^\r\n]*/g;
 const MAX_SHOWN_INTEGER = 1e11;
 // It tells a spreadsheet that the file is UTF-8.

@@ -67,6 +67,8 @@ class AttachmentReader:
             )
             for warning in result.warnings:
                 self.omissions.add_warning(f"attachment={name!r}: {warning}")
+            if result.covered_part:
+                self.omissions.add_cover(f"attachment={name!r}")
             return result.text
         is_text = content_type.startswith("text/") and content_type not in _MARKUP_TYPES
         if not is_text and input_format in (None, InputFormat.PARQUET):

@@ -102,6 +102,18 @@ def derive_style(style: Style, attributes: dict[str, str | None], properties: di
     )
 
 
+def is_opaque_layer(style: Style, properties: dict[str, str]) -> bool:
+    """Return whether the element with `style` is filled, and may be placed over other elements."""
+    is_filled = _normalize_color(properties.get("background-color", _TRANSPARENT)) not in (
+        _TRANSPARENT,
+        "inherit",
+    )
+    is_in_front = properties.get("position") in ("absolute", "fixed") and not properties.get(
+        "z-index", ""
+    ).startswith("-")
+    return is_filled and is_in_front and not (style.is_removed or style.is_invisible)
+
+
 def _matches_screen(prelude: str) -> bool:
     def is_true(condition: str) -> bool:
         if match := _WIDTH_CONDITION.fullmatch(condition := condition.replace(" ", "")):

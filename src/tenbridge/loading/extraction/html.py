@@ -5,7 +5,13 @@ from typing import Any
 
 from selectolax.lexbor import LexborHTMLParser
 
-from tenbridge.loading.extraction.css import Style, derive_style, match_style_sheets, resolve_properties
+from tenbridge.loading.extraction.css import (
+    Style,
+    derive_style,
+    is_opaque_layer,
+    match_style_sheets,
+    resolve_properties,
+)
 from tenbridge.loading.extraction.omissions import Omissions
 
 _INLINE_TAG = re.compile(
@@ -39,6 +45,8 @@ def read_html(source: str, omissions: Omissions) -> str:
             attributes = node.attributes
             properties = resolve_properties(rules.pop(node.mem_id, {}), attributes.get("style") or "")
             style = derive_style(style, attributes, properties)
+            if is_opaque_layer(style, properties) and not node.text(strip=True):
+                omissions.add_cover("the HTML text")
             separator = _select_separator(tag, properties.get("display"))
             texts.append(" | " if tag in ("td", "th") else separator)
             if tag == "input" and attributes.get("type") not in ("hidden", "password", "checkbox", "radio"):

@@ -34,6 +34,7 @@ class Request(Struct, frozen=True):
 class SheetRow(Struct, omit_defaults=True, gc=False):
     """Indexes refer to `cells`. A merged range copies its value from the left and from above.
 
+    `hidden_indexes` are the cells that their own style or a shape hides.
     `unformatted_numbers` holds the values of the cells whose format has added separators.
     """
 
@@ -41,6 +42,7 @@ class SheetRow(Struct, omit_defaults=True, gc=False):
     cells: list[Cell]
     is_hidden: bool = False
     hidden_indexes: list[int] = []
+    hidden_column_indexes: list[int] = []
     left_copy_indexes: list[int] = []
     upper_copy_indexes: list[int] = []
     unformatted_numbers: dict[int, int] = {}
@@ -55,10 +57,11 @@ class SheetRows(Struct, frozen=True, tag=True):
 
 
 class Completion(Struct, tag=True):
-    """`warnings` name the parts of the file that `text` lacks."""
+    """`warnings` name the parts of the file that `text` lacks. `covered_part` is that of `Omissions`."""
 
     text: str = ""
     warnings: list[str] = []
+    covered_part: str | None = None
 
 
 class Refusal(Struct, frozen=True, tag=True):

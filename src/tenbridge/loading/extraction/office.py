@@ -12,6 +12,7 @@ from lxml import etree
 from tenbridge.loading.extraction.messages import MAX_EXPANDED_BYTES, UnreadableFileError
 from tenbridge.loading.options import InputFormat
 
+POINT_EMU = 12_700
 # An encrypted DOCX or XLSX file has the container of the older Office formats.
 _COMPOUND_FILE_SIGNATURE = b"\xd0\xcf\x11\xe0"
 # Strict Open XML has the same elements under other namespaces and relationship types.

@@ -10,12 +10,18 @@ _MAX_NAMED_PARTS = 10
 class Omissions:
     def __init__(self, hidden_content: HiddenContent | None) -> None:
         self.hidden_text_count = 0
+        self.covered_part: str | None = None
         self._loads_hidden_content = hidden_content == HiddenContent.LOAD
         self._warnings: dict[str, None] = {}
         self._hidden_parts: dict[str, None] = {}
 
     def add_warning(self, warning: str) -> None:
         self._warnings[warning] = None
+
+    def add_cover(self, part: str) -> None:
+        """`part` has an opaque shape in front of its text, and does not say which words lie under it."""
+        if not self._loads_hidden_content:
+            self.covered_part = self.covered_part or part
 
     def filter_hidden_text(self, text: str, part: str) -> str:
         """Return what is loaded of `text`, which the file's viewer hides. `part` describes it."""

@@ -15,6 +15,7 @@ from tenbridge.loading.extraction.checks import join_parts, restart_cpu_timer
 from tenbridge.loading.extraction.messages import PAGES_PER_TIME_LIMIT, UnreadableFileError
 from tenbridge.loading.extraction.omissions import Omissions
 from tenbridge.loading.extraction.pdf_annotations import read_annotations
+from tenbridge.loading.extraction.pdf_margins import Line, join_divided_lines
 from tenbridge.loading.extraction.pdf_pages import PageText, read_page
 from tenbridge.loading.options import HiddenContent
 
@@ -123,9 +124,15 @@ def _read_pages(
 
 
 def _join_pages(pages: Iterator[PageText], defective_pages: dict[str, list[int]]) -> Iterator[str]:
-    """A full page is followed by no paragraph break. Add the page numbers to `defective_pages` by defect."""
-    texts, size = [], 0
+    """A full page is followed by no paragraph break. Add the page numbers to `defective_pages` by defect.
+
+    The lines that a footer or a header divides are repeated at the end, because a name may span them.
+    """
+    texts, size, divided_lines = [], 0, []
+    previous_lines: list[Line] = []
     for number, page in enumerate(pages, 1):
+        divided_lines.append(join_divided_lines(previous_lines, page.lines))
+        previous_lines = page.lines if page.is_full else []
         if page.defect:
             defective_pages.setdefault(page.defect, []).append(number)
         texts.append(page.text)
@@ -133,6 +140,7 @@ def _join_pages(pages: Iterator[PageText], defective_pages: dict[str, list[int]]
             yield "\n".join(texts)
             texts, size = [], 0
     yield "\n".join(texts)
+    yield from divided_lines
 
 
 def _read_embedded_files(

@@ -11,14 +11,20 @@ import numpy as np
 from numpy.typing import NDArray
 from pypdfium2 import raw
 
-from tenbridge.loading.extraction.pdf_rendering import Rendering, get_area, get_page_bounds
+from tenbridge.loading.extraction.pdf_rendering import Rectangle, Rendering, get_area, get_page_bounds
 
 # Of 255 levels per colour. An area with no more contrast than this shows no glyph.
 _MAX_UNIFORM_CONTRAST = 8
 # A lower or narrower shape, such as a table's rule, covers no glyph.
 _MIN_COVER_POINTS = 3
 # Images above this share of the page are a scan, and the text under them is that of an OCR program.
-_MAX_COVERING_IMAGE_SHARE = 0.5
+_MAX_COVERING_IMAGE_SHARE = 0.9
+# A path with no more segments is a rule or a frame, and not the outline of a text.
+_MAX_FRAME_SEGMENTS = 6
+_UNPAINTED_MODES = (raw.FPDF_TEXTRENDERMODE_INVISIBLE, raw.FPDF_TEXTRENDERMODE_CLIP)
+# Text is invisible if this share of its background has its colour. A rule or an underline crosses the rest.
+_MIN_BACKGROUND_SHARE = 0.7
+_BLACK, _UNPAINTED = (0, 0, 0), ()
 _MIN_UPRIGHT_COSINE = 0.9
 # The standard fonts, which PDFium includes, have no glyphs for other scripts.
 _LAST_LATIN_CODE = 0x17F
@@ -59,8 +65,7 @@ class PageGlyphs:
 
     def is_recognized_text(self, index: int) -> bool:
         """An OCR program adds its text without painting it."""
-        text_object = raw.FPDFText_GetTextObject(self._text_page, index)
-        return bool(raw.FPDFTextObj_GetTextRenderMode(text_object) == raw.FPDF_TEXTRENDERMODE_INVISIBLE)
+        return not _is_painted(raw.FPDFText_GetTextObject(self._text_page, index))
 
     def compose_accents(self) -> None:
         """TeX draws an accent as a separate glyph over its letter."""
@@ -90,7 +95,11 @@ class PageGlyphs:
         if len(indexes := np.flatnonzero(is_within_page)):
             rendering = Rendering(self._page)
             is_hidden[self._list_missing_indexes(rendering, indexes)] = True
-            if covered_texts := list(self._list_overpainted_texts()):
+            page_objects = list(self._page.get_objects())
+            images = [each for each in page_objects if each.type == raw.FPDF_PAGEOBJ_IMAGE]
+            image_area = sum(get_area(get_page_bounds(each)) for each in images)
+            is_scan = image_area > _MAX_COVERING_IMAGE_SHARE * get_area(self._page.get_bbox())
+            if covered_texts := list(self._list_overpainted_texts(page_objects, is_scan=is_scan)):
                 indexes_by_address = self._group_by_object(indexes.tolist())
                 covered_indexes = [
                     index
@@ -101,6 +110,7 @@ class PageGlyphs:
                 is_hidden[
                     self._list_missing_indexes(difference, np.unique(covered_indexes).astype(np.intp))
                 ] = True
+            is_hidden[self._list_colorless_indexes(rendering, indexes, page_objects, is_scan=is_scan)] = True
             if has_layers:
                 is_hidden[self._list_disabled_indexes(rendering, indexes[~is_hidden[indexes]].tolist())] = (
                     True
@@ -117,22 +127,53 @@ class PageGlyphs:
             index for run in runs if any(self._is_missing(rendering, each) for each in run) for index in run
         ]
 
-    def _list_overpainted_texts(self) -> Iterator[Any]:
+    def _list_colorless_indexes(
+        self, rendering: Rendering, indexes: NDArray[np.intp], page_objects: list[Any], *, is_scan: bool
+    ) -> list[int]:
+        """Text without a colour of its own has the contrast of whatever other text or rule crosses it.
+
+        Unpainted text is that of an OCR program only where an image or an outline may show its words.
+        """
+        texts = [each for each in page_objects if each.type == raw.FPDF_PAGEOBJ_TEXT]
+        colors = list(map(_read_fill_color, texts))
+        if len(set(colors)) == 1 and colors[0] == _BLACK:
+            return []
+        painted_texts = [each.raw for each, color in zip(texts, colors, strict=True) if color != _UNPAINTED]
+        background = rendering.remove_objects(painted_texts) if painted_texts else rendering
+        backdrops = np.array([get_page_bounds(each) for each in page_objects if _may_show_words(each)])
+        indexes_by_address = self._group_by_object(indexes.tolist())
+        colorless_indexes: list[int] = []
+        recognized_indexes: list[int] = []
+        for each, color in zip(texts, colors, strict=True):
+            if color is None or not (own_indexes := indexes_by_address.get(_get_address(each.raw))):
+                continue
+            if color == _UNPAINTED:
+                is_recognized = _overlaps_any(get_page_bounds(each), backdrops.reshape(-1, 4))
+                (recognized_indexes if is_recognized else colorless_indexes).extend(own_indexes)
+            elif not is_scan:
+                distances = abs(background.sample_colors(self.boxes[own_indexes]).astype(int) - color).max(
+                    axis=-1
+                )
+                if (distances <= _MAX_UNIFORM_CONTRAST).mean() >= _MIN_BACKGROUND_SHARE:
+                    colorless_indexes += own_indexes
+        if recognized_indexes and painted_texts:
+            colorless_indexes += self._list_missing_indexes(background, np.unique(recognized_indexes))
+        return colorless_indexes
+
+    def _list_overpainted_texts(self, page_objects: list[Any], *, is_scan: bool) -> Iterator[Any]:
         """Yield the painted text objects that a later image or filled shape overlaps."""
-        page_objects = list(self._page.get_objects())
-        images = [each for each in page_objects if each.type == raw.FPDF_PAGEOBJ_IMAGE]
-        image_area = sum(get_area(get_page_bounds(each)) for each in images)
-        is_scan = image_area > _MAX_COVERING_IMAGE_SHARE * get_area(self._page.get_bbox())
         covers, cover_count = np.zeros((len(page_objects), 4)), 0
         for each in reversed(page_objects):
             if each.type != raw.FPDF_PAGEOBJ_TEXT:
                 if _is_filled(each) or (each.type == raw.FPDF_PAGEOBJ_IMAGE and not is_scan):
                     covers[cover_count] = left, bottom, right, top = get_page_bounds(each)
                     cover_count += min(right - left, top - bottom) >= _MIN_COVER_POINTS
-            elif cover_count and raw.FPDFTextObj_GetTextRenderMode(each) != raw.FPDF_TEXTRENDERMODE_INVISIBLE:
-                bounds, later = get_page_bounds(each), covers[:cover_count]
-                if ((later[:, :2] < bounds[2:]) & (later[:, 2:] > bounds[:2])).all(axis=1).any():
-                    yield each.raw
+            elif (
+                cover_count
+                and _is_painted(each)
+                and _overlaps_any(get_page_bounds(each), covers[:cover_count])
+            ):
+                yield each.raw
 
     def _group_by_object(self, indexes: list[int]) -> dict[int | None, list[int]]:
         indexes_by_address: dict[int | None, list[int]] = {}
@@ -178,6 +219,31 @@ def _list_optional_texts(page: Any) -> Iterator[Any]:
     for each in page.get_objects([raw.FPDF_PAGEOBJ_TEXT]):
         if each.level or raw.FPDFPageObj_CountMarks(each) > 0:
             yield each
+
+
+def _overlaps_any(bounds: Rectangle, others: NDArray[np.float64]) -> bool:
+    return bool(((others[:, :2] < bounds[2:]) & (others[:, 2:] > bounds[:2])).all(axis=1).any())
+
+
+def _is_painted(text_object: Any) -> bool:
+    return _read_fill_color(text_object) != _UNPAINTED
+
+
+def _read_fill_color(text_object: Any) -> tuple[int, ...] | None:
+    """Return red, green and blue, or `_UNPAINTED`, or None if the text has a stroke or an unknown fill."""
+    mode, channels = raw.FPDFTextObj_GetTextRenderMode(text_object), [ctypes.c_uint() for _ in range(4)]
+    if mode in _UNPAINTED_MODES:
+        return _UNPAINTED
+    if mode != raw.FPDF_TEXTRENDERMODE_FILL or not raw.FPDFPageObj_GetFillColor(text_object, *channels):
+        return None
+    *color, alpha = (each.value for each in channels)
+    return tuple(color) if alpha > _MAX_UNIFORM_CONTRAST else _UNPAINTED
+
+
+def _may_show_words(page_object: Any) -> bool:
+    if page_object.type == raw.FPDF_PAGEOBJ_PATH:
+        return bool(raw.FPDFPath_CountSegments(page_object) > _MAX_FRAME_SEGMENTS)
+    return bool(page_object.type == raw.FPDF_PAGEOBJ_IMAGE)
 
 
 def _is_filled(page_object: Any) -> bool:

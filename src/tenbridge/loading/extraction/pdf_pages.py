@@ -9,6 +9,7 @@ from pypdfium2 import raw
 
 from tenbridge.loading.extraction.omissions import MIN_PICTURE_AREA_SHARE, Omissions
 from tenbridge.loading.extraction.pdf_glyphs import PageGlyphs
+from tenbridge.loading.extraction.pdf_margins import Line, locate_lines
 from tenbridge.loading.extraction.pdf_rendering import get_area, get_page_bounds, overlaps
 
 # A page with no more text than this between its margins, and this much of it under images, is scanned.
@@ -34,6 +35,7 @@ class PageText(NamedTuple):
     text: str
     defect: str | None
     is_full: bool
+    lines: list[Line]
 
 
 def read_page(
@@ -45,7 +47,7 @@ def read_page(
     is_shown = glyphs.is_printed & ~is_hidden
     unmapped_indexes = [index for index in glyphs.unmapped_indexes if is_shown[index]]
     if len(unmapped_indexes) > _MAX_UNMAPPED_SHARE * is_shown.sum() and _has_word(unmapped_indexes):
-        return PageText("", "in a font without a Unicode mapping", False)
+        return PageText("", "in a font without a Unicode mapping", False, [])
     if _has_word(unmapped_indexes) or any(_is_within_word(glyphs, index) for index in unmapped_indexes):
         omissions.add_warning(f"some characters of page={number} have no Unicode mapping, and are lost")
     glyphs.compose_accents()
@@ -65,7 +67,8 @@ def read_page(
         text = _WRAPPED_WORD.sub(_restore_hyphens, text)
     _, bottom, _, top = page.get_bbox()
     is_full = bool(is_shown.any() and glyphs.boxes[is_shown, 2].min() < (bottom + top) / 2)
-    return PageText(text, _check_graphics(page, typed_count, glyphs, is_shown, omissions), is_full)
+    lines = locate_lines(text, characters, (glyphs.boxes[:, 2:] - bottom) / max(top - bottom, 1), is_shown)
+    return PageText(text, _check_graphics(page, typed_count, glyphs, is_shown, omissions), is_full, lines)
 
 
 def _has_word(indexes: list[int]) -> bool:

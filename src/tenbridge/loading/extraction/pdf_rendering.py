@@ -28,24 +28,32 @@ class Rendering:
         self._x_scale, self._y_scale = self._shape[1] / max(width, 1), self._shape[0] / max(height, 1)
         self._pixels = self._render_slices(slice(0, self._shape[0]), slice(0, self._shape[1]))
 
-    def isolate_objects(self, page_objects: list[Any]) -> "Rendering":
-        """Return the difference that `page_objects` make to the page."""
+    def remove_objects(self, page_objects: list[Any]) -> "Rendering":
+        """Return a rendering without `page_objects`."""
         for each in page_objects:
             raw.FPDFPageObj_SetIsActive(each, False)
-        pixels = self._render_slices(slice(0, self._shape[0]), slice(0, self._shape[1]))
+        remainder = copy(self)
+        remainder._pixels = self._render_slices(slice(0, self._shape[0]), slice(0, self._shape[1]))
         for each in page_objects:
             raw.FPDFPageObj_SetIsActive(each, True)
-        difference = copy(self)
+        return remainder
+
+    def isolate_objects(self, page_objects: list[Any]) -> "Rendering":
+        """Return the difference that `page_objects` make to the page."""
+        difference = self.remove_objects(page_objects)
+        pixels = difference._pixels
         difference._pixels = np.maximum(pixels, self._pixels) - np.minimum(pixels, self._pixels)
         return difference
 
-    def sample_contrasts(self, boxes: NDArray[np.float64]) -> NDArray[np.uint8]:
+    def sample_colors(self, boxes: NDArray[np.float64]) -> NDArray[np.uint8]:
+        """Return red, green and blue at a grid of points within each box."""
         left, right, bottom, top = (each[:, None] for each in boxes.T)
         columns = self._to_columns(left + (right - left) * _SAMPLE_OFFSETS)
         rows = self._to_rows(bottom + (top - bottom) * _SAMPLE_OFFSETS)
-        return np.asarray(
-            np.ptp(self._pixels[rows[:, :, None], columns[:, None, :]], axis=(1, 2)).max(axis=1)
-        )
+        return self._pixels[rows[:, :, None], columns[:, None, :], ::-1]
+
+    def sample_contrasts(self, boxes: NDArray[np.float64]) -> NDArray[np.uint8]:
+        return np.asarray(np.ptp(self.sample_colors(boxes), axis=(1, 2)).max(axis=1))
 
     def measure_contrast(self, *box: float) -> int:
         return int(np.ptp(self._pixels[self._to_slices(*box)], axis=(0, 1)).max())

@@ -7,6 +7,7 @@ from xml.parsers import expat
 from openpyxl.utils.cell import range_boundaries
 from openpyxl.xml.constants import SHEET_MAIN_NS
 
+from tenbridge.loading.extraction.covers import Axis
 from tenbridge.loading.extraction.messages import UnreadableFileError
 from tenbridge.loading.extraction.office import is_true
 from tenbridge.loading.values import BOOLEANS
@@ -14,6 +15,9 @@ from tenbridge.loading.values import BOOLEANS
 # The first column, first row, last column and last row, counted from 1.
 CellRange = tuple[int, int, int, int]
 _MAX_COLUMNS = 16_384
+# With the default font. A column's width counts characters.
+CHARACTER_POINTS = 5.25
+_DEFAULT_ROW_POINTS, _DEFAULT_COLUMN_POINTS = 15, 48
 
 
 @dataclass
@@ -23,6 +27,8 @@ class SheetLayout:
     merged_ranges: list[CellRange] = field(default_factory=list)
     hidden_rows: set[int] = field(default_factory=set)
     hidden_column_indexes: set[int] = field(default_factory=set)
+    rows: Axis = field(default_factory=lambda: Axis(_DEFAULT_ROW_POINTS))
+    columns: Axis = field(default_factory=lambda: Axis(_DEFAULT_COLUMN_POINTS))
 
 
 def scan_sheet(name: str, source: IO[bytes], *, is_calculated: bool) -> SheetLayout:
@@ -68,15 +74,29 @@ class _SheetScanner:
             self._start_row(attributes)
         elif tag == "f" and not self._is_in_extension:
             self._result, self._parser.EndElementHandler = None, self._end_formula_element
-        elif tag == "col" and _is_hidden(attributes, "width"):
-            indexes = range(int(attributes["min"]) - 1, min(int(attributes["max"]), _MAX_COLUMNS))
-            self._layout.hidden_column_indexes.update(indexes)
+        elif tag == "col":
+            self._start_columns(attributes)
+        elif tag == "sheetFormatPr":
+            self._layout.rows.default_size = (
+                float(attributes.get("defaultRowHeight", 0)) or _DEFAULT_ROW_POINTS
+            )
+            width = CHARACTER_POINTS * float(attributes.get("defaultColWidth", 0))
+            self._layout.columns.default_size = width or _DEFAULT_COLUMN_POINTS
         elif tag == "mergeCell":
             self._layout.merged_ranges.append(range_boundaries(attributes["ref"]))
         elif tag == "sheetCalcPr" and is_true(attributes.get("fullCalcOnLoad")):
             self._is_calculated = False
         elif tag == "extLst":
             self._is_in_extension, self._parser.CharacterDataHandler = True, None
+
+    def _start_columns(self, attributes: dict[str, str]) -> None:
+        indexes = range(int(attributes["min"]) - 1, min(int(attributes["max"]), _MAX_COLUMNS))
+        if _is_hidden(attributes, "width"):
+            self._layout.hidden_column_indexes.update(indexes)
+        elif "width" in attributes:
+            self._layout.columns.sizes |= dict.fromkeys(
+                indexes, CHARACTER_POINTS * float(attributes["width"])
+            )
 
     def _start_row(self, attributes: dict[str, str]) -> None:
         """A `row` element that follows the cells is the anchor of a control, and has no attributes."""
@@ -87,6 +107,8 @@ class _SheetScanner:
         self._row_number = number
         if _is_hidden(attributes, "ht"):
             self._layout.hidden_rows.add(number)
+        elif "ht" in attributes and (height := float(attributes["ht"])) != self._layout.rows.default_size:
+            self._layout.rows.sizes[number - 1] = height
 
     def _end_formula_element(self, tag: str) -> None:
         if tag.rpartition(":")[2] != "c":

@@ -24,7 +24,8 @@ def extract_text(request: Request, depth: int = 0) -> Completion:
     if not text:
         causes = omissions.list_warnings() or ["if it holds scanned images, run OCR on it first"]
         raise UnreadableFileError(f"the file has no text; {'; '.join(causes)}")
-    return Completion(text.replace("\0", "").encode(errors="replace").decode(), omissions.list_warnings())
+    text = text.replace("\0", "").encode(errors="replace").decode()
+    return Completion(text, omissions.list_warnings(), omissions.covered_part)
 
 
 def _read_format(attachments: AttachmentReader) -> str:

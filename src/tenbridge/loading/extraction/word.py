@@ -11,7 +11,9 @@ from typing import Any
 
 from tenbridge.loading.extraction.attachments import AttachmentReader
 from tenbridge.loading.extraction.checks import join_parts
+from tenbridge.loading.extraction.covers import may_cover_text
 from tenbridge.loading.extraction.office import (
+    POINT_EMU,
     is_true,
     open_office_archive,
     parse_part,
@@ -25,7 +27,6 @@ from tenbridge.loading.options import InputFormat
 _RELATIONSHIP_NAMESPACE = "{http://schemas.openxmlformats.org/officeDocument/2006/relationships}"
 _TEXT_PARTS = ("footnotes", "endnotes", "comments", "header", "footer")
 _A4_AREA_EMU = 7_560_000 * 10_692_000
-_POINT_EMU = 12_700
 _VML_SIZE = re.compile(r"(?<![\w-])(width|height):(\d+(?:\.\d+)?)pt")
 _INLINE_ELEMENT = re.compile(
     r"r|hyperlink|ins|moveTo|smartTag|sdt|sdtContent|fldSimple|fldChar|ffData|customXml|bdo|dir|ruby|rubyBase"
@@ -183,12 +184,15 @@ class _DocumentReader:
                 self._omissions.add_warning("the text of pictures is not loaded")
         for shape in element.iterfind(".//{*}imagedata/.."):
             size = dict(_VML_SIZE.findall(shape.get("style", "")))
-            if math.prod(map(float, size.values())) * _POINT_EMU**2 >= MIN_PICTURE_AREA_SHARE * _A4_AREA_EMU:
+            if math.prod(map(float, size.values())) * POINT_EMU**2 >= MIN_PICTURE_AREA_SHARE * _A4_AREA_EMU:
                 self._omissions.add_warning("the text of pictures is not loaded")
         text = "\n".join(lines)
         is_hidden = any(is_true(each.get("hidden")) for each in element.iterfind("*/{*}docPr")) or any(
             "visibility:hidden" in each.get("style", "").replace(" ", "") for each in element
         )
+        # The shapes of a header lie behind the body.
+        if not is_hidden and element.getroottree().getroot() is self._root and may_cover_text(element):
+            self._omissions.add_cover("the document")
         return self._omissions.filter_hidden_text(text, "a hidden shape") if is_hidden else text
 
     def _hide_notes(self, element: Any) -> None:

@@ -14,6 +14,7 @@ from openpyxl.xml.constants import SHARED_STRINGS, SHEET_MAIN_NS
 from openpyxl.xml.functions import iterparse
 
 from tenbridge.loading.extraction.checks import report_damage
+from tenbridge.loading.extraction.covers import Axis, list_covered_cells
 from tenbridge.loading.extraction.messages import (
     MAX_EXPANDED_BYTES,
     Cell,
@@ -29,8 +30,9 @@ from tenbridge.loading.extraction.office import (
     read_relationships,
 )
 from tenbridge.loading.extraction.omissions import Omissions
-from tenbridge.loading.extraction.sheet_layout import CellRange, scan_sheet
+from tenbridge.loading.extraction.sheet_layout import CHARACTER_POINTS, CellRange, scan_sheet
 from tenbridge.loading.options import InputFormat
+from tenbridge.loading.values import KEPT_DIGITS, may_be_rounded
 
 ROWS_PER_REPLY = 256
 _CHARACTER_ESCAPE = re.compile(r"_x([0-9A-Fa-f]{4})_")
@@ -92,7 +94,12 @@ class _Workbook(ExcelReader):  # type: ignore[misc]
     def read_batches(self, name: str) -> Iterator[SheetRows]:
         if (sheet := self.wb[name]) in self.wb.chartsheets:
             return
-        rows = _read_rows(sheet, self.is_calculated, self._invisible_style_ids)
+        relationships = read_relationships(self.archive, self.sheet_parts[name]).values()
+        parts = [
+            part for kind, part in relationships if kind == "drawing" and part in self.archive.NameToInfo
+        ]
+        drawings = [parse_part(self.archive, each) for each in parts]
+        rows = _read_rows(sheet, self.is_calculated, self._invisible_style_ids, drawings)
         while batch := list(islice(rows, ROWS_PER_REPLY)):
             self._size += sum([len(cell) if type(cell) is str else 1 for row in batch for cell in row.cells])
             if self._size > MAX_EXPANDED_BYTES:
@@ -124,8 +131,14 @@ def _list_sheet_lines(workbook: _Workbook, name: str, omissions: Omissions) -> I
             texts = ["" if cell is None else str(cell) for cell in row.cells]
             for index in row.left_copy_indexes:
                 texts[index] = ""
-            for index in range(len(texts)) if row.is_hidden else row.hidden_indexes:
+            for index in (
+                range(len(texts)) if row.is_hidden else row.hidden_indexes + row.hidden_column_indexes
+            ):
                 texts[index] = omissions.filter_hidden_text(texts[index], f"cells of sheet={name!r}")
+            if any(map(may_be_rounded, row.cells)):
+                omissions.add_warning(
+                    f"a number in sheet={name!r} may have lost its digits after the first {KEPT_DIGITS}"
+                )
             yield " | ".join(filter(None, texts))
     archive = workbook.archive
     for kind, part in read_relationships(archive, workbook.sheet_parts[name]).values():
@@ -147,11 +160,18 @@ def _list_sheet_lines(workbook: _Workbook, name: str, omissions: Omissions) -> I
                     omissions.add_warning(f"the text of pictures in sheet={name!r} is not loaded")
 
 
-def _read_rows(sheet: Any, is_calculated: bool, invisible_style_ids: set[int]) -> Iterator[SheetRow]:
+def _read_rows(
+    sheet: Any, is_calculated: bool, invisible_style_ids: set[int], drawings: list[Any]
+) -> Iterator[SheetRow]:
     """Every cell of a merged range has its value, so one flag may apply to several rows."""
     with sheet._get_source() as source:
         layout = scan_sheet(sheet.title, source, is_calculated=is_calculated)
     pending_ranges = sorted(layout.merged_ranges, key=lambda each: each[1], reverse=True)
+    covers = [
+        each for drawing in drawings for each in list_covered_cells(drawing, layout.rows, layout.columns)
+    ]
+    covers.sort(key=lambda each: each[0].start, reverse=True)
+    current_covers: list[tuple[range, range]] = []
     # The stated dimensions are often wrong, and would cut off rows.
     sheet.reset_dimensions()
     has_custom_formats = bool(sheet.parent._number_formats)
@@ -179,13 +199,39 @@ def _read_rows(sheet: Any, is_calculated: bool, invisible_style_ids: set[int]) -
         for merged, value in merged_values.items():
             _fill_range(row, merged, value)
         if layout.hidden_column_indexes:
-            row.hidden_indexes += [
+            row.hidden_column_indexes = [
                 index
                 for index, cell in enumerate(cells)
                 if cell is not None and index in layout.hidden_column_indexes
             ]
+        while covers and covers[-1][0].start < number:
+            current_covers.append(covers.pop())
+        if current_covers:
+            current_covers = [each for each in current_covers if number - 1 in each[0]]
+            for _, column_indexes in current_covers:
+                row.hidden_indexes += _list_covered_indexes(row, source_cells, column_indexes, layout.columns)
         if cells.count(None) < len(cells):
             yield row
+
+
+def _list_covered_indexes(
+    row: SheetRow, source_cells: Any, column_indexes: range, columns: Axis
+) -> list[int]:
+    """A merged cell extends over its copies, and an unwrapped text over the empty cells to its right."""
+    cells, start = row.cells, column_indexes.start
+    indexes = [index for index in column_indexes[: max(len(cells) - start, 0)] if cells[index] is not None]
+    if start in row.left_copy_indexes:
+        return indexes + [index for index in range(start) if cells[index] == cells[start]]
+    left_indexes = [index for index, cell in enumerate(source_cells[:start]) if cell.value is not None]
+    if column_indexes and start not in indexes and left_indexes:
+        cell, width = source_cells[left_indexes[-1]], columns.measure_span(left_indexes[-1], start)
+        if (
+            type(cell.value) is str
+            and CHARACTER_POINTS * len(cell.value) > width
+            and not cell.alignment.wrap_text
+        ):
+            indexes.append(left_indexes[-1])
+    return indexes
 
 
 def _has_background_color(workbook: Any, style: Any) -> bool:
