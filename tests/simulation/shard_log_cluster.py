@@ -17,6 +17,9 @@ class SimulatedCluster:
     The site has `spare_count` further nodes, which start without a replica.
     """
 
+    # Whether the site is at the feature level of stop records. Read at each node's start.
+    has_stop_records = False
+
     def __init__(self, seed, member_count=3, lease_duration_s=2.5, spare_count=0):
         self.random = Random(seed)
         self.group = self.random.randrange(member_count)

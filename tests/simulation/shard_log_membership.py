@@ -180,9 +180,9 @@ WORKLOAD_TYPES = (
 )
 
 
-def run_seed(seed):
+def run_seed(seed, workload_types=WORKLOAD_TYPES):
     """Return the run's event counts, or raise with the seed in a note."""
-    workload_type = WORKLOAD_TYPES[seed % len(WORKLOAD_TYPES)]
+    workload_type = workload_types[seed % len(workload_types)]
     member_count, spare_count = SITE_SIZES[seed % len(SITE_SIZES)]
     tolerates_losses = issubclass(workload_type, shard_log_generations.LossWorkload)
     try:

@@ -8,9 +8,10 @@ from tenbridge.protocol.configuration import create_configuration, find_configur
 from tenbridge.replication.core import ReplicaCore
 from tenbridge.replication.leases import ClockMonitor
 from tenbridge.replication.log import LOST_POSITION, StoredLog
-from tenbridge.replication.messages import Position, answer_without_replica
+from tenbridge.replication.messages import Position, TokenRequest, answer_without_replica
 from tenbridge.replication.recovery import NEVER
 from tenbridge.replication.settings import MAX_CLOCK_DRIFT, LogLimits, Timing
+from tenbridge.replication.stop_records import RestartTokens, StopRecord
 
 # Small enough that flow control, overload and read-back from disk all occur.
 LIMITS = LogLimits(window_bytes=200, max_unapplied_bytes=1500, max_cached_bytes=400, max_retained_bytes=1500)
@@ -54,6 +55,7 @@ class Disk:
     entries: tuple = ()
     flushed_entries: tuple = ()
     synced_position: Position = field(default=Position(0, 0))
+    stop_record: StopRecord | None = None
 
     def contains(self, index, entry):
         offset = index - self.base.log_index
@@ -100,6 +102,9 @@ class SimulatedNode:
         self.apply_delay_s = 0.0
         # True from a disk fault until the replica has durably caught up.
         self.has_lost_data = False
+        # Passed to the next process by `execv`.
+        self.inherited_record = None
+        self._witness_tokens = None
         self._deferred_events = None
         self._write = None
 
@@ -116,7 +121,14 @@ class SimulatedNode:
         if self.is_running and not self.has_replica:
             replies = filter(None, map(answer_without_replica, messages))
             self.cluster.send_messages(self.name, [(sender, reply) for reply in replies])
+            for request in (each for each in messages if isinstance(each, TokenRequest)):
+                self._answer_as_witness(sender, request)
         self.deliver_event(self.receive_messages, sender, messages)
+
+    def _answer_as_witness(self, sender, request):
+        if self._witness_tokens is None:
+            self._witness_tokens = RestartTokens(request.group, self.name, self.random.getrandbits(62))
+        self.cluster.send_messages(self.name, self._witness_tokens.answer_request(sender, request))
 
     def schedule_event(self, delay_s, handler, *arguments):
         """Call `handler` in this process, unless it has crashed by then."""
@@ -164,6 +176,11 @@ class SimulatedNode:
             self.cluster.counters["starts"] * GENERATIONS_PER_START,
         )
         self.core.set_site_nodes(self.cluster.names)
+        self.core.tokens.is_enabled = self.cluster.has_stop_records
+        if (record := self.inherited_record or self.disk.stop_record) is not None:
+            self.core.restore_stop_record(record)
+        self.disk, self.inherited_record = replace(self.disk, stop_record=None), None
+        self._witness_tokens = None
         self._monitor = ClockMonitor(self.lease_duration_s)
         self._timer_deadline = NEVER
         self._is_applying = self._is_reading = False
@@ -177,7 +194,7 @@ class SimulatedNode:
         """Lose memory and unsynced writes. A prefix of the write in flight may have reached the disk."""
         if self._write is not None and self.random.random() < 0.5:
             self.disk = self.disk.write(self._write, self.random.randint(0, len(self._write.entries)))
-        self.core = self._write = self._deferred_events = None
+        self.core = self._write = self._deferred_events = self.inherited_record = self._witness_tokens = None
         self.is_running = False
 
     def replace_disk(self, disk):

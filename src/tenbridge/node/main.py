@@ -39,7 +39,8 @@ from tenbridge.node.maintenance.hosting import ShardHosting
 from tenbridge.node.maintenance.leadership import LeadershipBalancer
 from tenbridge.node.maintenance.placement_control import PlacementController
 from tenbridge.node.maintenance.placement_reports import PlacementReporter
-from tenbridge.node.maintenance.repair import DatabaseRepair, restart_process
+from tenbridge.node.maintenance.repair import DatabaseRepair
+from tenbridge.node.maintenance.restarts import NodeRestart
 from tenbridge.node.maintenance.scrubbing import VectorScrubber
 from tenbridge.node.search.service import SearchService
 from tenbridge.node.state.data_loss import DataLossGuard
@@ -99,12 +100,13 @@ async def _serve(
     network = Network(config, consortium)
     audit = AuditLog(config)
     level_file.on_unsupported_level = stop_requested.set
+    restart = NodeRestart(network, config.data_directory, level_file, stop_requested)
     async with audit.run_writer():
         needs_restart = await _run_services(
-            config_path, config, consortium, network, audit, level_file, stop_requested
+            config_path, config, consortium, network, audit, level_file, restart
         )
     if needs_restart:
-        restart_process()
+        await restart.restart_process()
 
 
 async def _run_services(
@@ -114,7 +116,7 @@ async def _run_services(
     network: Network,
     audit: AuditLog,
     level_file: FeatureLevelFile,
-    stop_requested: asyncio.Event,
+    restart: NodeRestart,
 ) -> bool:
     """Return whether the process must restart: for a corrupt database, a generation or other shards."""
     directory, settings = config.data_directory, consortium.settings
@@ -126,6 +128,7 @@ async def _run_services(
         await follower.save_placements()
     PlacementRecorder(directory, network.get_site(config.site), config.name, tasks)
     shards = LocalShards(network, consortium.get_site(config.site), directory, settings.lease_duration_s)
+    restart.restore_records(shards)
     budget = BackgroundBudget()
     # An erasure waits for snapshot transfers.
     snapshot_timeout_s = min(settings.rollout_timeout_s, settings.erasure_deadline_s)
@@ -140,7 +143,9 @@ async def _run_services(
     await asyncio.gather(slots.start(tasks), terms.start(tasks))
     worker = WorkerClient(config.name, tasks)
     loss_guard = DataLossGuard(network, shards, tasks)
-    hosting = ShardHosting(network, follower, shards, slots, loss_guard, directory, tasks, stop_requested.set)
+    hosting = ShardHosting(
+        network, follower, shards, slots, loss_guard, directory, tasks, restart.request_end
+    )
     PlacementController(network, follower, shards, tasks)
     sampler = SiteSampler(network, shards, loss_guard, budget.create_pacer(settings.round_timeout_s))
     PositionService(network, shards, tasks)
@@ -190,19 +195,20 @@ async def _run_services(
     StatusService(network, shards, slots, backfill, embedder, indexes, erasure, monitor, health, reporter)
     leadership = LeadershipBalancer(shards, health, tasks)
     VectorScrubber(shards, tasks)
-    repair = DatabaseRepair(network, shards, tasks, stop_requested.set)
+    repair = DatabaseRepair(network, shards, tasks, restart.request_end)
 
     replication = tasks.spawn(shards.host.run(), "replication")
-    replication.add_done_callback(lambda _: stop_requested.set())
+    replication.add_done_callback(lambda _: restart.request_end())
     try:
         await network.listen(config.listen_address)
         logger.info("listening on %s with shards %s", config.listen_address, sorted(shards.replicas))
-        await stop_requested.wait()
+        await restart.wait_for_end()
         if not replication.done():
             await leadership.transfer_leadership()
+            await restart.poll_nodes(shards)
         has_failed = replication.done()
         if not has_failed:
-            await shards.announce_stop()
+            await restart.stop_replication(shards)
     finally:
         network.close()
         await tasks.close()

@@ -37,12 +37,15 @@ from tenbridge.replication.messages import (
     RecoveryReply,
     RecoveryRequest,
     StopNotice,
+    TokenReply,
+    TokenRequest,
     TransferRequest,
     VoteReply,
     VoteRequest,
 )
 from tenbridge.replication.recovery import NEVER, RecoveryExchange
 from tenbridge.replication.settings import LogLimits, Timing
+from tenbridge.replication.stop_records import RestartTokens, StopRecord
 from tenbridge.replication.transfer import LeadershipTransfer
 
 
@@ -93,6 +96,7 @@ class ReplicaCore:
         # A peer's stop notice awaits its next incarnation, and is then returned to that one only.
         self._pending_stop_notices: dict[str, StopNotice] = {}
         self._assigned_stop_notices: dict[str, StopNotice | None] = {}
+        self.tokens = RestartTokens(group, name, incarnation)
         self.disk_lag = DiskLagMonitor(timing)
         # Set by the node. It only guides the choice of a leader.
         self.is_writable = True
@@ -180,21 +184,50 @@ class ReplicaCore:
 
     def create_stop_notice(self, connected_peers: Sequence[str]) -> Outbox:
         """Return at most one message. The driver must send and acknowledge nothing after it."""
-        configuration = self.log.configuration
-        peers = [peer for peer in configuration.voters if peer != self.name and peer in connected_peers]
-        duration_s = self._timing.lease_duration_s
-        if (
-            not peers
-            or not self.recovery.is_recovered
-            or duration_s != self._timing.configured_lease_duration_s
-        ):
+        peers = [peer for peer in self._list_confirming_peers() if peer in connected_peers]
+        if not peers or not self.recovery.is_recovered or not self._has_shortest_lease():
             return []
-        # With more participants, the configuration could change without this replica and the notice's holder.
+        probe_id, duration_s = self.lease.get_peer_probe_id(peers[0]), self._timing.lease_duration_s
+        notice = StopNotice(self.group, probe_id, self.term, self._get_durable_position(), duration_s)
+        return [(peers[0], notice)]
+
+    def create_stop_record(self, is_stored: bool) -> StopRecord | None:
+        """The driver must send and acknowledge nothing after it, and give the next process one record."""
+        recovery = self.recovery
+        is_intact = recovery.is_recovered or recovery.is_disk_confirmed
+        if not is_intact or recovery.has_lost_entries or not self._has_shortest_lease():
+            return None
+        if not recovery.is_complete:
+            self.tokens.discard_restored_tokens()
+        duration_s = self._timing.lease_duration_s
+        record = StopRecord(
+            self.term, self._get_durable_position(), duration_s, {**self.tokens.issued_tokens}
+        )
+        return self.tokens.add_tokens(record, self._list_confirming_peers()) if is_stored else record
+
+    def restore_stop_record(self, record: StopRecord) -> None:
+        """Call it before the first event."""
+        if (
+            self.term == record.term
+            and self._get_durable_position() >= record.durable_position
+            and self._timing.configured_lease_duration_s == record.lease_duration_s
+            and not self.recovery.has_lost_entries
+        ):
+            self.tokens.restore_record(record)
+            self.recovery.is_disk_confirmed = self.tokens.is_record_confirmed()
+
+    def _has_shortest_lease(self) -> bool:
+        """If so, an absent peer has nothing to learn or to tell about the duration."""
+        return self._timing.lease_duration_s == self._timing.configured_lease_duration_s
+
+    def _list_confirming_peers(self) -> list[str]:
+        """Return the voters that can confirm a clean stop, the one with the newest probe first."""
+        configuration = self.log.configuration
+        # With more participants, the configuration could change without this replica and that peer.
         if self.name not in configuration.voters or len(configuration.participants) > 3:
             return []
-        peer = max(peers, key=self.lease.probe_arrival_times.__getitem__)
-        probe_id = self.lease.get_peer_probe_id(peer)
-        return [(peer, StopNotice(self.group, probe_id, self.term, self._get_durable_position(), duration_s))]
+        peers = [peer for peer in configuration.voters if peer != self.name]
+        return sorted(peers, key=self.lease.probe_arrival_times.__getitem__, reverse=True)
 
     def start_generation(self, min_generation: int, now: float) -> None:
         """Declare a loss that no replica can see on its disk."""
@@ -235,6 +268,7 @@ class ReplicaCore:
             self._handle_heartbeat_timer(now)
         if now >= self.recovery.deadline:
             self.recovery.send_requests(now, self._outbox)
+            self.tokens.send_requests(self._outbox)
             self._finish_recovery_round(now)
         if now >= self._election.deadline:
             self.leader = None
@@ -247,6 +281,7 @@ class ReplicaCore:
         delay_s = now - self._heartbeat_deadline
         self._heartbeat_deadline = self._timing.get_next_heartbeat(now)
         self._is_heartbeat_due = True
+        self.tokens.send_requests(self._outbox)
         if self._transfer is not None and now >= self._transfer.deadline:
             self._transfer = None
         if delay_s > self._timing.heartbeat_interval_s:
@@ -286,6 +321,11 @@ class ReplicaCore:
             self._limit_lease_duration(sender, message.lease_duration_s, now)
             if self.recovery.add_reply(sender, message):
                 self._finish_recovery_round(now)
+        elif isinstance(message, TokenRequest):
+            self._outbox += self.tokens.answer_request(sender, message)
+        elif isinstance(message, TokenReply):
+            self.tokens.receive_reply(sender, message)
+            self.recovery.is_disk_confirmed |= self.tokens.is_record_confirmed()
         elif isinstance(message, StopNotice):
             if self.lease.is_after_restart(sender, message.probe_id):
                 self._pending_stop_notices[sender] = message
@@ -331,6 +371,7 @@ class ReplicaCore:
     def _adopt_configuration(self) -> None:
         self.lease.set_configuration(self.log.configuration)
         self._election.set_configuration(self.log.configuration)
+        self.tokens.set_configuration(self.log.configuration)
         self._discard_stop_notices()
 
     def _discard_stop_notices(self) -> None:
@@ -365,12 +406,14 @@ class ReplicaCore:
         self._election.deadline = NEVER
         self.lease.revoke()
         self.recovery.restart(now)
+        self.tokens.discard_record()
 
     def _limit_lease_duration(self, peer: str, duration_s: float, now: float) -> None:
         self.lease.limit_duration(peer, duration_s)
         self._heartbeat_deadline = min(self._heartbeat_deadline, self._timing.get_next_heartbeat(now))
 
     def _answer_recovery_request(self, sender: str, request: RecoveryRequest, now: float) -> None:
+        self.tokens.observe_process(sender, request.incarnation)
         if self._peer_incarnations.get(sender) != request.incarnation:
             self._peer_incarnations[sender] = request.incarnation
             self._assigned_stop_notices[sender] = self._pending_stop_notices.pop(sender, None)
@@ -403,6 +446,7 @@ class ReplicaCore:
         if recovery.finish_round(self._create_recovery_reply(0)) and (
             not was_complete or get_generation(recovery.highest_term) > self.generation
         ):
+            self.tokens.discard_restored_tokens()
             self._enter_term(recovery.highest_term, now)
             self._election.abstain_from_voting()
             self._election.expedite_campaign(now)

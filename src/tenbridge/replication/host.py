@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import secrets
 import zlib
 from collections import defaultdict
 from collections.abc import Callable, Coroutine, Mapping, Sequence
@@ -22,6 +23,7 @@ from tenbridge.replication.messages import (
     ChunkRequest,
     Message,
     SnapshotOffer,
+    TokenRequest,
     answer_without_replica,
     decode_messages,
     encode_messages,
@@ -31,6 +33,7 @@ from tenbridge.replication.replica import Replica, ReplicationStatus
 from tenbridge.replication.runtime import Result
 from tenbridge.replication.settings import LogLimits, Timing
 from tenbridge.replication.state_machine import StateMachine
+from tenbridge.replication.stop_records import RestartTokens
 from tenbridge.replication.threads import ThreadPool
 
 __all__ = ["Replica", "ReplicationHost", "ReplicationStatus", "StateMachine"]
@@ -89,6 +92,10 @@ class ReplicationHost:
         self._send_payload = send
         # Encloses the calls of `send` that end a turn, so that they can be written without a further one.
         self.send_context: contextlib.AbstractContextManager[None] = contextlib.nullcontext()
+        self.is_token_exchange_enabled: Callable[[], bool] = lambda: False
+        self._node_name = node_name
+        # Those of the groups without a local replica.
+        self._witness_tokens: dict[int, RestartTokens] = {}
         self._clock_monitor = ClockMonitor(lease_duration_s)
         self._threads = ThreadPool(_THREADS_PER_GROUP * max(len(groups), 1), "replication")
         self._appenders: dict[int, LogAppender] = {}
@@ -158,8 +165,7 @@ class ReplicationHost:
             for message in messages:
                 replica = self.replicas.get(message.group)
                 if replica is None:
-                    if (reply := answer_without_replica(message)) is not None:
-                        self.send(sender, reply)
+                    self._answer_without_replica(sender, message)
                 elif isinstance(message, _SNAPSHOT_MESSAGES):
                     replica.transfers.receive(sender, message)
                 else:
@@ -168,6 +174,15 @@ class ReplicationHost:
         except Exception as error:
             self._report_failure(error)
         self._schedule_turn()
+
+    def _answer_without_replica(self, sender: str, message: Message) -> None:
+        if isinstance(message, TokenRequest):
+            if (group := message.group) not in self._witness_tokens:
+                self._witness_tokens[group] = RestartTokens(group, self._node_name, secrets.randbits(62))
+            for peer, token_reply in self._witness_tokens[group].answer_request(sender, message):
+                self.send(peer, token_reply)
+        elif (reply := answer_without_replica(message)) is not None:
+            self.send(sender, reply)
 
     def suspend(self) -> None:
         """Neither replicate nor serve from now on. `run` continues, so the process can report the cause."""
@@ -253,6 +268,7 @@ class ReplicationHost:
         now = read_clock()
         try:
             for group, replica in self.replicas.items():
+                replica.core.tokens.is_enabled = self.is_token_exchange_enabled()
                 replica.core.handle_timer(now)
                 self._scheduled_groups[group] = None
         except Exception as error:

@@ -177,8 +177,30 @@ class CampaignRequest(GroupMessage, tag=12):
     term: int
 
 
+class TokenRequest(GroupMessage, tag=20):
+    """It is answered unless `known_token` is the one that the recipient has issued to `incarnation`."""
+
+    since_level = 2
+
+    incarnation: int
+    known_token: int
+
+
+class TokenReply(GroupMessage, tag=21):
+    """The fields of an `IssuedToken`. `configuration` is None if the sender has no replica."""
+
+    since_level = 2
+
+    incarnation: int
+    recipient_incarnation: int
+    token: int
+    previous_token: int
+    is_restored: bool
+    configuration: Configuration | None
+
+
 ElectionMessage = VoteRequest | VoteReply | TransferRequest | CampaignRequest
-RecoveryMessage = RecoveryRequest | RecoveryReply | StopNotice
+RecoveryMessage = RecoveryRequest | RecoveryReply | StopNotice | TokenRequest | TokenReply
 CoreMessage = Append | AppendAck | AppendRejection | ElectionMessage | Probe | RecoveryMessage
 SnapshotMessage = SnapshotOffer | ChunkRequest | Chunk
 Message = CoreMessage | SnapshotMessage

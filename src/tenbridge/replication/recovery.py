@@ -41,8 +41,8 @@ class RecoveryExchange:
     If a quorum has lost entries, no peer may hold some acknowledged ones, and the exchange starts a
     generation. No round ends while a participant holds entries and has missed the start of a generation.
 
-    One peer's reply suffices if it holds the stop notice of this replica's previous process, and the disk
-    matches it: nothing has been forgotten then. Proof: journal/bugs/dead-replica-and-restart.md.
+    Silent peers are omitted if the disk matches a confirmed stop record or, at level 1, the stop notice that
+    a peer holds: nothing has been forgotten then. Proof: journal/restart-proofs.md.
     """
 
     def __init__(
@@ -83,6 +83,8 @@ class RecoveryExchange:
         self.is_loss_stored = False
         self.outdated_peers: list[str] = []
         self.is_outdated = False
+        # Whether a stop record has ruled out an old disk. The driver of this exchange sets it.
+        self.is_disk_confirmed = False
 
     @property
     def is_recovered(self) -> bool:
@@ -99,7 +101,7 @@ class RecoveryExchange:
 
     def restart(self, now: float) -> None:
         """Repeat the first exchange, without omitting a silent learner or using a stop notice."""
-        self.is_complete = self._has_silent_peer = False
+        self.is_complete = self._has_silent_peer = self.is_disk_confirmed = False
         self.borrowed = None
         self._silent_peer_deadline = NEVER
         self._retry_s = self._timing.initial_retry_s
@@ -229,7 +231,7 @@ class RecoveryExchange:
     def _can_omit_peers(self, own: RecoveryReply) -> bool:
         if self.is_complete or self.has_lost_entries or not self._has_silent_peer:
             return False
-        return any(
+        return self.is_disk_confirmed or any(
             (notice := reply.stop_notice) is not None
             and own.term >= notice.term
             and own.durable_position >= notice.durable_position

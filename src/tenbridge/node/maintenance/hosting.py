@@ -3,9 +3,10 @@
 import asyncio
 import logging
 import shutil
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
+from tenbridge.clock import read_clock
 from tenbridge.errors import UnavailableError
 from tenbridge.files import sync_path
 from tenbridge.node.state.data_loss import DataLossGuard
@@ -29,6 +30,7 @@ logger = logging.getLogger(__name__)
 
 RETRY_INTERVAL_S = 0.5
 CALL_TIMEOUT_S = 5.0
+RECOVERY_TIMEOUT_S = 10.0
 
 
 class ShardHosting:
@@ -56,6 +58,7 @@ class ShardHosting:
         self._loss_guard = loss_guard
         self._directory = directory
         self._request_stop = request_stop
+        self._recovery_deadline = read_clock() + RECOVERY_TIMEOUT_S
         network.register_callback(READ_PLACEMENT, self._send_placement)
         network.register_callback(
             ANNOUNCE_PLACEMENT, lambda _, placement: follower.learn_placement(placement)
@@ -115,10 +118,18 @@ class ShardHosting:
     async def _restart_if_moved(self) -> None:
         hosted = self._site.placement.get_hosted_shards(self._name)
         if self._shards.replicas.keys() != set(hosted) and not self.is_restart_requested:
+            self._require_recovered_replicas(hosted)
             await self._follower.save_placements()
             logger.info("restarting to host shards=%s", list(hosted))
             self.is_restart_requested = True
             self._request_stop()
+
+    def _require_recovered_replicas(self, shards: Sequence[int]) -> None:
+        """A replica that has not recovered leaves no stop record, so its next start awaits every voter."""
+        for shard in self._shards.replicas.keys() & shards:
+            is_recovered = self._shards.replicas[shard].log.core.recovery.is_recovered
+            if not is_recovered and read_clock() < self._recovery_deadline:
+                raise UnavailableError(f"the restart waits for the recovery of shard={shard}")
 
     async def _delete_leftover_shards(self) -> None:
         for shard in sorted(self.leftover_shards):

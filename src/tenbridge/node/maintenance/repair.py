@@ -6,10 +6,7 @@ quarantines the marked database and copies the shard from its peers, as after a 
 
 import asyncio
 import logging
-import os
-import sys
 from collections.abc import Callable
-from typing import NoReturn
 
 from tenbridge.node.state.shards import LocalShards
 from tenbridge.service import TaskSet
@@ -52,9 +49,3 @@ class DatabaseRepair:
         names = {name for replica in replicas for name in replica.log.configuration.participants}
         peers = map(self._network.find_peer, names - {self._network.identity.name})
         return all(peer and peer.is_connected for peer in peers)
-
-
-def restart_process() -> NoReturn:
-    """Start the same command under the same pid, so that no supervisor is needed."""
-    logger.warning("restarting to replace a corrupt database or outdated indexes, or to change the shards")
-    os.execv(sys.executable, [sys.executable, *sys.orig_argv[1:]])

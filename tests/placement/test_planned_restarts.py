@@ -1,0 +1,98 @@
+"""A node that stops on purpose needs no dead peer at its next start."""
+
+import os
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+
+from tenbridge.node.maintenance.restarts import RECORD_FILE
+from tests.operations.support import SETTINGS
+from tests.placement.support import check_documents, list_nodes, list_resize_arguments
+from tests.process.support import Gateway, create_texts, put_texts
+from tests.support import wait_until
+from tests.support.commands import COMMAND
+
+TEXTS = create_texts("case", 20)
+VOTERS = list_nodes(0, 1, 2)
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    # No voter is demoted during a test.
+    cluster = start_cluster(
+        settings=SETTINGS | {"lease_duration_s": 10}, sites=1, shards=4, spares_per_site=1
+    )
+    put_texts(cluster, TEXTS)
+    wait_until(
+        lambda: all(
+            Path(cluster.get_process(name).data_directory, "feature-level").exists() for name in VOTERS
+        )
+    )
+    return cluster
+
+
+def wait_for_writes(cluster):
+    gateway = Gateway(cluster)
+    for key, text in TEXTS.items():
+        path, body = f"/v1/documents/{key}", {"text": text}
+        wait_until(lambda path=path, body=body: gateway.send("PUT", path, "loader", body).is_success, 90)
+    check_documents(cluster, list(TEXTS))
+
+
+def pause_at_restart(cluster, message):
+    """Start a resize, and return the first voter that logs `message`."""
+    log_files = {name: Path(cluster.get_process(name).log_file) for name in VOTERS}
+    pids = {name: cluster.get_process(name).pid for name in VOTERS}
+    deadline = time.monotonic() + 120
+    with subprocess.Popen([*COMMAND, *list_resize_arguments(cluster, 4)]) as resize:
+        try:
+            while time.monotonic() < deadline:
+                for name, path in log_files.items():
+                    if message in path.read_text():
+                        os.kill(pids[name], signal.SIGSTOP)
+                        return name
+                time.sleep(0.002)
+        finally:
+            resize.kill()
+    pytest.fail(f"no voter has logged message={message!r}")
+
+
+def list_states(cluster, name):
+    nodes = cluster.create_client().get_status().nodes
+    return {replica.state for node in nodes if node.name == name for replica in node.replicas}
+
+
+def test_node_that_a_move_restarts_needs_no_peer(cluster):
+    name = pause_at_restart(cluster, "or to change the shards")
+    cluster.kill(*(each for each in list_nodes(0, 1, 2, 3) if each != name))
+    cluster.resume(name)
+    wait_until(lambda: (states := list_states(cluster, name)) and "recovering" not in states, 60)
+
+
+def test_sigterm_ends_a_node_that_a_move_restarts(cluster):
+    name = pause_at_restart(cluster, "restarting to host")
+    os.kill(cluster.get_process(name).pid, signal.SIGTERM)
+    cluster.resume(name)
+    wait_until(lambda: name not in cluster.list_running(), 60)
+
+
+def test_clean_restarts_survive_the_death_of_either_voter(cluster):
+    stopped_name, *names = VOTERS
+    record_file = Path(cluster.get_process(stopped_name).data_directory, RECORD_FILE)
+    for dead_name in names:
+        cluster.terminate(stopped_name)
+        assert record_file.exists()
+        cluster.kill(dead_name)
+        cluster.restart(stopped_name)
+        assert not record_file.exists()
+        wait_for_writes(cluster)
+        cluster.restart(dead_name)
+        cluster.wait_until_healthy()
+
+    cluster.kill(stopped_name)
+    cluster.terminate(*names)
+    cluster.restart(*names)
+    wait_for_writes(cluster)
