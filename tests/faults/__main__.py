@@ -16,6 +16,7 @@ from tests.faults.audit_trail import AuditedMachine
 from tests.faults.backup_workload import restore_backups
 from tests.faults.cluster_file import load_cluster_file
 from tests.faults.conditions import RELEASED_FIELDS
+from tests.faults.deaths import DeathInjector
 from tests.faults.demotion import DemotionInjector, RandomDemotionInjector
 from tests.faults.document_workload import WorkloadSize
 from tests.faults.failover import FailoverInjector
@@ -122,6 +123,15 @@ def parse_arguments():
         unprivileged=True,
         slow_disks=False,
     )
+    command = commands.add_parser("deaths", parents=[topology], help="kill a node for good during resizes")
+    command.set_defaults(
+        function=run_locally,
+        injector_type=DeathInjector,
+        nodes_per_site=3,
+        spares=3,
+        unprivileged=True,
+        slow_disks=False,
+    )
     command = commands.add_parser(
         "failover", parents=[topology], help="time failovers on a new local cluster"
     )
@@ -182,7 +192,7 @@ async def record_history(arguments, cluster, injector):
         arguments.searchers,
         may_fail_searches,
         arguments.large_k,
-        arguments.shards if arguments.spares else 0,
+        arguments.shards if arguments.spares and not isinstance(injector, DeathInjector) else 0,
         has_cursors=arguments.cursors,
         has_listings=arguments.listings,
         has_tokens=arguments.tokens,

@@ -6,6 +6,11 @@ RESIZE_INTERVAL_S = 4
 MIN_NODE_COUNT = 3
 
 
+async def is_settled(client, site):
+    placement = (await client.get_site_status(site)).response.get("placement")
+    return placement is not None and not placement["is_moving"]
+
+
 class MoveWorkload:
     """All node processes keep running, so a removed one still has its address, and may be added again."""
 
@@ -20,7 +25,7 @@ class MoveWorkload:
 
     async def resize_site(self, site):
         """One resize in four interrupts the previous one."""
-        if self._generator.random() < 0.75 and not await self._is_settled(site):
+        if self._generator.random() < 0.75 and not await is_settled(self._client, site):
             return
         cluster = self._client.cluster
         names = cluster.list_names("node", site.name)
@@ -33,8 +38,4 @@ class MoveWorkload:
 
     async def wait_for_moves(self):
         for site in self._client.cluster.sites:
-            await poll_until(self._is_settled, site)
-
-    async def _is_settled(self, site):
-        placement = (await self._client.get_site_status(site)).response.get("placement")
-        return placement is not None and not placement["is_moving"]
+            await poll_until(is_settled, self._client, site)

@@ -10,6 +10,7 @@ from tests.faults.checkers.audit_trail import check_audit_trail
 from tests.faults.checkers.shared_lists import check_shared_lists
 from tests.faults.checkers.sharing import check_sharing
 from tests.faults.checkers.watches import check_watches
+from tests.faults.deaths import check_repairs
 from tests.faults.demotion import check_demotion
 from tests.faults.failover import check_failover
 from tests.faults.history import load_history
@@ -27,7 +28,7 @@ def check_history(output_directory, staleness_s=SEARCHABLE_WITHIN_S):
     process_count = min(MAX_PROCESS_COUNT, len(os.sched_getaffinity(0)))
     analysis = Analysis(load_history(output_directory), process_count=process_count, staleness_s=staleness_s)
     results = {}
-    checkers = CHECKERS | {"failover": check_failover, "demotion": check_demotion}
+    checkers = CHECKERS | {"failover": check_failover, "demotion": check_demotion, "repairs": check_repairs}
     if analysis.history.select("sharing_write"):
         checkers = {
             "sharing": check_sharing,
