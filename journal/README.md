@@ -110,6 +110,7 @@ The causes of fixed bugs are in [`bugs/`](bugs/README.md).
 - [Barriers need not wait for a replica that has long been down](replication-barriers.md)
 - [Recovery from old disks, and how the shard log is checked](replication-recovery.md)
 - [Timing, idle cost and flow control of the shard log](replication-timing.md)
+- [Proving at a start that the disk is the newest](restart-proofs.md)
 - [Restarts at two thirds of capacity](restarts-under-load.md)
 - [A restore never merges histories](restore-without-merging.md)
 - [Which former cases did the rewritten tests drop?](review-of-changed-tests.md)

@@ -84,6 +84,7 @@ One file per bug, with its cause, fix and test.
 - [A coordinator's crash left the round's sample on the nodes](coordinator-crash-leaves-sample.md)
 - [An invalid reload ended the coordinator](coordinator-exits-on-invalid-reload.md)
 - [A site with a corrupt database was reported as healthy](corrupt-site-reported-healthy.md)
+- [One death during a planned restart stopped a shard](crash-during-resize-stops-shard.md)
 - [The short fault run with cursors could check nothing](cursor-run-checks-nothing.md)
 - [Cursors dropped and repeated hits](cursors-drop-hits.md)
 - [One cut link between two nodes blocks a cutover](cut-link-blocks-cutover.md)
@@ -384,6 +385,7 @@ One file per bug, with its cause, fix and test.
 - [A one-way outage of 2 s in `evaluate` failed a round](short-outage-in-evaluate-fails-round.md)
 - [One failed download made the gate skip `origin_identifier`](short-outage-skips-origin-check.md)
 - [A put that removed chunks timed out under a long lease](shortening-put-times-out-with-long-lease.md)
+- [A node that was restarting itself ignored SIGTERM](sigterm-lost-during-restart.md)
 - [Names with common words failed a search, and gave false watch events](similar-names-exceed-step-limit.md)
 - [The simulation revealed every cut log](simulation-always-reveals-cut-logs.md)
 - [`--filter site=` widened `--only-site`, and three smaller faults](site-filter-widens-only-site.md)
