@@ -13,7 +13,7 @@ from tenbridge.index.version_index import VersionIndex
 from tenbridge.protocol.api import SearchRequest
 from tenbridge.protocol.documents import Document
 from tenbridge.protocol.search import QueryBatch, SearchOptions
-from tenbridge.storage.cases import get_case_id
+from tenbridge.storage.cases import get_written_case_id
 from tenbridge.terms import matching, scan
 from tenbridge.terms.conditions import encode_proven_case_ranges, exclude_cases
 from tenbridge.terms.filters import create_selection
@@ -115,7 +115,6 @@ def test_exclusion_of_large_cases_keeps_their_best_rows(search, monkeypatch, rea
         assert scores[rows] == pytest.approx(best_scores, abs=1e-5)
 
 
-@pytest.mark.xfail(reason="other cases can have the same key", raises=AssertionError, strict=True)
 @pytest.mark.parametrize("case_id", ["2024-01-31", 2**53 + 1])
 def test_case_with_an_ambiguous_key_is_excluded(tmp_path, case_id):
     shard = TermShard(tmp_path)
@@ -140,13 +139,13 @@ def test_exclusion_of_a_case_keeps_the_rows_of_all_other_cases(tmp_path):
     for row, value in enumerate(values + ambiguous_values):
         metadata = {"tags": ["a"], "case_id": value, "notes": [81]}
         shard.put_text("", metadata, str(row))
-        case_ids.append(get_case_id(msgspec.json.encode(metadata)))
+        case_ids.append(get_written_case_id(Document("", "", msgspec.json.encode(metadata))))
     for case_id in filter(None, case_ids):
         rows = exclude_cases(shard.terms.get_view(), shard.rows, encode_proven_case_ranges([case_id]))
         remaining_ids = [case_ids[row] for row in rows.find_live_rows()]
         assert len(remaining_ids) == rows.live_count
         assert rows.live_count - remaining_ids.count(case_id) == len(case_ids) - case_ids.count(case_id)
-        assert case_id not in remaining_ids or case_id in case_ids[len(values) :]
+        assert case_id not in remaining_ids
 
 
 @pytest.mark.xfail(reason="only a read proves that a row holds it", raises=LimitExceededError, strict=True)

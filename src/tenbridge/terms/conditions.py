@@ -27,7 +27,8 @@ _WORD_FIELD = 0
 _STRING_KIND, _NUMBER_KIND, _DATE_KIND, _BOOLEAN_KIND, _NULL_KIND, _DIGITS_KIND, _ARRAY_KIND = range(1, 8)
 _KIND_MASK, _DIGITS_MASK, _SPELLING_MASK = 0x7, 0x7FF, 0xFFFFFF
 _MAX_VALUE = 2**64 - 1
-_CANONICAL_INTEGER = re.compile(r"0|-?[1-9][0-9]{0,18}")
+_CANONICAL_INTEGER = re.compile(r"0|-?[1-9][0-9]{0,4095}")
+_DATE_START = re.compile(r"[0-9]{4}-?[0-9]{2}-?[0-9]{2}")
 
 _RANGE = struct.Struct("=QQQ")
 _pack_range = _RANGE.pack
@@ -90,7 +91,7 @@ def encode_item_ranges(value_ranges: bytes) -> bytes:
 
 def encode_field_ranges(field_name: str) -> bytes:
     """Match rows with any value other than null in the field."""
-    name_hash = _list_keys(field_name, None)[0][0] & ~_KIND_MASK
+    name_hash = _hash_field_name(field_name)
     return _pack_ranges((name_hash | kind.bit_length() - 1, 0, _MAX_VALUE) for kind in VALUE_KINDS)
 
 
@@ -204,24 +205,37 @@ def encode_case_ranges(case_ids: Iterable[str]) -> bytes:
     return encode_value_ranges(CASE_FIELD, values)
 
 
-def encode_proven_case_ranges(case_ids: Iterable[str]) -> bytes:
-    """Return the ranges for `exclude_cases`, whose keys prove that `get_case_id` returns one of `case_ids`.
+def encode_proven_case_ranges(case_ids: Sequence[str]) -> bytes:
+    """Return the ranges for `exclude_cases`, whose keys prove that `get_group` gives one of `case_ids`.
 
-    The keys cannot tell the spellings of a date apart, nor a large integer from a rounded float.
+    All spellings of a date share its key, so such a case has a further one. Release 0.2.0 stored none.
     """
-    values: list[Scalar] = []
-    for case_id in case_ids:
-        if _list_keys(CASE_FIELD, case_id)[0][0] & _KIND_MASK == _STRING_KIND:
-            values.append(case_id)
-        if _CANONICAL_INTEGER.fullmatch(case_id) and float(case_id) == int(case_id):
-            values.append(int(case_id))
-    return encode_value_ranges(CASE_FIELD, values) if values else b""
+    numbers = list(map(int, filter(_CANONICAL_INTEGER.fullmatch, case_ids)))
+    ranges = np.frombuffer(encode_value_ranges(CASE_FIELD, [*case_ids, *numbers]), np.uint64).reshape(-1, 3)
+    if not (is_date := ranges[:, 0] & np.uint64(_KIND_MASK) == _DATE_KIND).any():
+        return bytes(ranges)
+    field = _hash_field_name(CASE_FIELD) | _DIGITS_KIND
+    date_hashes = map(_hash_field_name, filter(_DATE_START.match, case_ids))
+    return bytes(ranges[~is_date]) + _pack_ranges((field, each, each) for each in date_hashes)
+
+
+def hash_text_case(case_id: str) -> int | None:
+    """Return the one key of a case that is neither an integer nor a date, for `encode_hashed_case_ranges`."""
+    field, value, _ = _list_keys(CASE_FIELD, case_id)[0]
+    return value if field & _KIND_MASK == _STRING_KIND and not _CANONICAL_INTEGER.fullmatch(case_id) else None
+
+
+def encode_hashed_case_ranges(hashes: bytes) -> bytes:
+    """Like `encode_proven_case_ranges`, for uint64 results of `hash_text_case`."""
+    values = np.sort(np.frombuffer(hashes, np.uint64, len(hashes) // 8))
+    fields = np.full_like(values, _hash_field_name(CASE_FIELD) | _STRING_KIND)
+    return np.column_stack([fields, values, values]).tobytes()
 
 
 def exclude_cases(view: TermView, rows: RowSnapshot, case_ranges: bytes) -> RowSnapshot:
     if not case_ranges or (case_rows := select_rows(view, rows, case_ranges)) is None:
         return rows
-    array_field = _list_keys(CASE_FIELD, None)[0][0] & ~_KIND_MASK | _ARRAY_KIND
+    array_field = _hash_field_name(CASE_FIELD) | _ARRAY_KIND
     liveness, live_count = rows.liveness.copy(), rows.live_count - case_rows.live_count
     byte_count = (rows.row_count + 7) // 8
     liveness[:byte_count] ^= case_rows.liveness[:byte_count]
@@ -255,10 +269,14 @@ def _list_keys(field_name: str, value: Scalar) -> list[_KeyRange]:
     return list(_RANGE.iter_unpack(ranges))
 
 
+def _hash_field_name(field_name: str) -> int:
+    return _list_keys(field_name, None)[0][0] & ~_KIND_MASK
+
+
 @lru_cache(maxsize=8)
 def _hash_field_names(field_names: frozenset[str]) -> bytes:
     """Return each name's hash as a uint64."""
-    return array("Q", [_list_keys(name, None)[0][0] & ~_KIND_MASK for name in field_names]).tobytes()
+    return array("Q", map(_hash_field_name, field_names)).tobytes()
 
 
 def _split_range(field: int, lowest: list[int], highest: list[int]) -> Iterator[_KeyRange]:

@@ -243,12 +243,20 @@ static void emit_identifiers(MetadataReader *reader, Span value, bool emits_list
         emit_text_keys(&reader->text, emit_identifier_key, reader);
 }
 
-/* A date is no identifier. A nested string cannot be filtered. */
+static bool is_case_field(uint64_t field) {
+    static const char name[] = "case_id";
+    return field == hash_bytes((Cursor){name, name + sizeof name - 1}) << KIND_BITS;
+}
+
+/* A date is no identifier. A nested string cannot be filtered. Each spelling of a date is another case, and is hashed
+ * like a field's name for `encode_proven_case_ranges`. */
 static void emit_string(MetadataReader *reader, Cursor content, bool is_nested) {
     uint64_t instant, duration = content.end - content.next == DATE_LENGTH ? MICROSECONDS_PER_DAY : 1;
     if (parse_date(content, &instant)) {
         if (!is_nested)
             reader->consume(reader->context, (KeyRange){reader->field | DATE_KIND, instant, instant + duration - 1});
+        if (!is_nested && reader->emits_identifiers && is_case_field(reader->field))
+            emit_point(reader, DIGITS_KIND, hash_bytes(content) << KIND_BITS);
         return;
     }
     Span value = unescape_string(reader, content);

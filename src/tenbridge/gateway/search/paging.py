@@ -21,7 +21,9 @@ from tenbridge.protocol.api import Hit, SearchRequest
 from tenbridge.protocol.chunk_ids import get_record_id
 from tenbridge.protocol.documents import decode_document
 from tenbridge.protocol.search import ListedHits, QueryBatch, Selection
-from tenbridge.storage.cases import get_group
+from tenbridge.storage.cases import Group, get_group
+from tenbridge.terms.conditions import hash_text_case
+from tenbridge.terms.listed_hits import pack_case_hashes
 
 _NO_HITS = ListedHits()
 
@@ -152,7 +154,7 @@ def _add_groups(listed: dict[str, ListedHits], hits: list[Hit], outcome: Outcome
     Its own id is listed too, because the record can change its case, and the site whether it groups.
     """
     site_hits = dict(zip(outcome.covered_sites, outcome.site_hits, strict=True))
-    cases: dict[str, list[tuple[str, bool]]] = {}
+    cases: dict[str, list[Group]] = {}
     hashes = []
     for hit in hits:
         documents, is_ungrouped = site_hits[hit.site].documents, site_hits[hit.site].is_ungrouped
@@ -163,8 +165,21 @@ def _add_groups(listed: dict[str, ListedHits], hits: list[Hit], outcome: Outcome
     listed = _add_hashes(listed, hashes)
     for site, site_cases in cases.items():
         earlier = listed.get(site, _NO_HITS)
-        listed[site] = ListedHits(earlier.id_hashes, (*earlier.cases, *site_cases))
+        listed[site] = ListedHits(earlier.id_hashes, (*earlier.cases, *_shorten_cases(site_cases, outcome)))
     return listed
+
+
+def _shorten_cases(groups: list[Group], outcome: Outcome) -> list[tuple[str, bool]]:
+    """A node of release 0.2.0 needs the case ids themselves."""
+    if outcome.record.feature_level < 2:
+        return [*groups]
+    hashes = [None if is_own_case else hash_text_case(case_id) for case_id, is_own_case in groups]
+    cases: list[tuple[str, bool]] = [
+        group for group, each in zip(groups, hashes, strict=True) if each is None
+    ]
+    if len(cases) < len(groups):
+        cases.append(pack_case_hashes(each for each in hashes if each is not None))
+    return cases
 
 
 def _compute_request_digest(request: SearchRequest) -> int:

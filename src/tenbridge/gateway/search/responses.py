@@ -1,5 +1,7 @@
 """Turns one query's part of an outcome into its response."""
 
+from typing import Any, cast
+
 import msgspec
 
 from tenbridge.clock import read_clock
@@ -14,6 +16,7 @@ from tenbridge.index.hits import DetailedHit
 from tenbridge.limits import MAX_RESPONSE_DOCUMENT_BYTES
 from tenbridge.protocol.api import Hit, IdentifierSite, Notice, SearchResponse
 from tenbridge.protocol.documents import decode_document
+from tenbridge.protocol.method import Empty
 from tenbridge.storage.cases import get_group
 from tenbridge.terms.notices import (
     explain_identifiers,
@@ -23,7 +26,19 @@ from tenbridge.terms.notices import (
     explain_unscored_query,
 )
 
-_decode_metadata = msgspec.json.Decoder(dict).decode
+# Larger metadata is only validated, because creating its containers could hold the event loop for a second.
+MAX_DECODED_METADATA_BYTES = 128
+
+_decode_object = msgspec.json.Decoder(dict[str, Any]).decode
+_validate_object = msgspec.json.Decoder(Empty).decode
+
+
+def _decode_metadata(metadata: bytes) -> dict[str, Any]:
+    """The result serves only to encode the response."""
+    if len(metadata) <= MAX_DECODED_METADATA_BYTES:
+        return _decode_object(metadata)
+    _validate_object(metadata.decode())
+    return cast(dict[str, Any], msgspec.Raw(metadata))
 
 
 class DocumentOmittedError(Exception):
