@@ -3,6 +3,8 @@
 import pytest
 
 from tenbridge.errors import InsufficientCoverageError
+from tenbridge.protocol.policy import SitePolicy
+from tenbridge.security.quotas import QuotaLedger
 from tests.support import wait_until
 
 QUOTAS = {"site-00": 5, "site-01": 2}
@@ -42,12 +44,7 @@ def test_sites_answer_the_part_of_a_batch_that_fits_their_quotas(start_cluster, 
             assert index < quota or (str(index), False) in outcomes
 
 
-RETRIES_ARE_CHARGED = pytest.mark.xfail(
-    reason="known issue: the other sites charge each retry", raises=AssertionError, strict=True
-)
-
-
-@pytest.mark.parametrize("method", ["search_batch", pytest.param("search", marks=RETRIES_ARE_CHARGED)])
+@pytest.mark.parametrize("method", ["search_batch", "search"])
 def test_refused_search_is_charged_once_by_the_other_sites(start_cluster, method):
     settings = {"encoder_buckets": 4096, "max_hedges": 0}
     cluster = start_cluster(settings=settings, sites=3, shards=1, replicas=1, nodes_per_site=1)
@@ -60,3 +57,17 @@ def test_refused_search_is_charged_once_by_the_other_sites(start_cluster, method
         assert analyst.search_batch(["cash"], timeout_ms=30_000)[0].error
     assert all(result.error for result in analyst.search_batch(["cash"] * 3, timeout_ms=30_000))
     assert len(cluster.create_client("site-00", "auditor").query_audit(kind="foreign_search").records) == 4
+
+
+def test_burst_is_reported_to_the_peers_before_it_uses_their_share():
+    """Each query reaches another node, and no periodic report is sent."""
+    policy, ledgers = SitePolicy(default_quota=100), [QuotaLedger(f"node-{index}") for index in range(3)]
+    admitted_count = report_count = 0
+    for ledger in ledgers * 100:
+        admitted_count += ledger.admit_queries("member", 1, 100, now=0)
+        if ledger.is_report_due("member", len(ledgers)):
+            usage, report_count = ledger.report_usage(policy, now=0), report_count + 1
+            for peer in set(ledgers) - {ledger}:
+                peer.add_peer_usage(usage, policy, now=0)
+    assert admitted_count == 100
+    assert report_count < 25

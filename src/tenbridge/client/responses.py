@@ -1,6 +1,6 @@
 """Distinguishes a server's own responses from those of a proxy or another service."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from http import HTTPStatus
 from typing import Any, TypeVar
 
@@ -89,3 +89,11 @@ def _create_foreign_error(response: httpx.Response, cause: Exception) -> Unexpec
         f"coordinator ({cause}); check the URL and any proxy in between",
         status=response.status_code,
     )
+
+
+def is_refused_search(fields: Mapping[str, Any]) -> bool:
+    """Return whether an error's `fields` show that refusals alone prevent the required coverage."""
+    if "required_site_count" not in fields:
+        return False
+    refused_count = sum(each["reason"] == "refused" for each in fields["missing_sites"])
+    return bool(fields["coverage"]["site_count"] - refused_count < fields["required_site_count"])

@@ -5,9 +5,9 @@ The searches of one request compete for their timeout, so a repetition succeeds 
 
 import time
 from collections import deque
-from collections.abc import Callable, Mapping, Sequence
-from typing import Any
+from collections.abc import Callable, Sequence
 
+from tenbridge.client.responses import is_refused_search
 from tenbridge.client.session import Operation, Session, Sleep, generate_backoff_delays
 from tenbridge.limits import MAX_BATCH_SEARCHES
 from tenbridge.protocol.api import BatchSearchResult, SearchRequest
@@ -118,12 +118,4 @@ def _is_final_error(result: BatchSearchResult, has_other_response: bool) -> bool
     if (error := result.error) is None:
         return False
     is_temporary = error.retryable or (has_other_response and "max_response_bytes" in error.fields)
-    return not is_temporary or _is_refused_search(error.fields)
-
-
-def _is_refused_search(fields: Mapping[str, Any]) -> bool:
-    """Return whether an error's `fields` show that refusals alone prevent the required coverage."""
-    if "required_site_count" not in fields:
-        return False
-    refused_count = sum(each["reason"] == "refused" for each in fields["missing_sites"])
-    return bool(fields["coverage"]["site_count"] - refused_count < fields["required_site_count"])
+    return not is_temporary or is_refused_search(error.fields)

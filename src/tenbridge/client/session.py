@@ -23,7 +23,7 @@ from tenbridge.client.abandoned_writes import AbandonedWrite, AbandonedWrites
 from tenbridge.client.hedging import SearchHedger, ServerOrder
 from tenbridge.client.pacing import BatchPacer
 from tenbridge.client.process_local import ProcessLocal
-from tenbridge.client.responses import decode_content, decode_response, is_body_too_large
+from tenbridge.client.responses import decode_content, decode_response, is_body_too_large, is_refused_search
 from tenbridge.errors import (
     ConfigurationError,
     InvalidRequestError,
@@ -359,7 +359,12 @@ def _has_ended_attempt(response: httpx.Response | TenbridgeError) -> bool:
 
 
 def _allows_failover(error: TenbridgeError) -> bool:
-    """An expired certificate or a misconfigured proxy may concern only one server."""
+    """An expired certificate or a misconfigured proxy may concern only one server.
+
+    The sites that do not refuse a search would charge each repetition to their quotas.
+    """
+    if error.fields.get("answered_sites") and is_refused_search(error.fields):
+        return False
     return error.retryable or isinstance(error, ConfigurationError | UnexpectedResponseError)
 
 

@@ -37,6 +37,7 @@ class QuotaLedger:
         self._node_name = node_name
         self._buckets: dict[str, _Bucket] = {}
         self._saved_buckets: dict[str, _Bucket] = {}
+        self._unreported_counts: Counter[str] = Counter()
 
     def admit_queries(self, site: str, query_count: int, quota: int, now: float) -> int:
         """Charge as many of `query_count` queries as the bucket has room for, and return their number."""
@@ -44,12 +45,19 @@ class QuotaLedger:
         if (admitted_count := min(query_count, int(quota - bucket.used))) <= 0:
             return 0
         bucket.used += admitted_count
+        self._unreported_counts[site] += admitted_count
         own_fraction = bucket.admitted_fractions.get(self._node_name, 0.0) + admitted_count / quota
         bucket.admitted_fractions = bucket.admitted_fractions | {self._node_name: own_fraction}
         self._request_save(site)
         return admitted_count
 
+    def is_report_due(self, site: str, node_count: int) -> bool:
+        """Return whether `site` would exceed its quota if each peer had as many unreported queries."""
+        bucket, query_count = self._buckets[site], self._unreported_counts[site]
+        return query_count > 0 and query_count * node_count >= bucket.quota - bucket.used
+
     def report_usage(self, policy: SitePolicy, now: float) -> dict[str, QuotaUsage]:
+        self._unreported_counts.clear()
         usage = {}
         for site in self._buckets:
             if (quota := policy.get_quota(site)) is not None:

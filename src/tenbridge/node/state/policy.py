@@ -107,7 +107,10 @@ class PolicyService:
         """Return how many of the queries fit into the member's quota."""
         if (quota := self._shards.policy.get_quota(site)) is None or not query_count:
             return query_count
-        return self._quotas.admit_queries(site, query_count, quota, read_clock())
+        admitted_count = self._quotas.admit_queries(site, query_count, quota, read_clock())
+        if self._quotas.is_report_due(site, len(self._site.peers)):
+            self._report_usage()
+        return admitted_count
 
     def confirm_refusal(
         self, site: str, request: SiteRequest, deadline: float, report: Callable[[Failure], None]
@@ -234,10 +237,14 @@ class PolicyService:
 
     async def _notify_peers(self) -> None:
         policy = self._shards.policy
-        usage = {} if self._is_replaying() else self._quotas.report_usage(policy, read_clock())
         for peer in (each for each in self._site.peers if each.name != self._name):
             # Not only the leader announces, so that a restarted node also learns during an election.
             if policy.revision and 0 in self._shards.replicas and not self._is_replaying():
                 peer.notify(ANNOUNCE_POLICY, policy)
-            if usage:
+        self._report_usage()
+
+    def _report_usage(self) -> None:
+        usage = {} if self._is_replaying() else self._quotas.report_usage(self._shards.policy, read_clock())
+        for peer in self._site.peers if usage else ():
+            if peer.name != self._name:
                 peer.notify(REPORT_QUOTA_USAGE, usage)
