@@ -108,6 +108,7 @@ NODE_METHODS = {
         read_node_history announce_restore close_site verify_site_id search_shards_bulk cancel_backup
         add_access_request read_access_request list_access_requests list_requesters
         ping_node forward_call serve_forwarded_call find_continuation erase_references read_verified_positions
+        probe_leader
         scan_watched_shard read_site_scope read_visibility_history exchange_clocks delete_inherited_chunks
         list_audit_copies stream_audit_block sync_audit_copy extend_audit_copy release_audit_copy
     """,
@@ -125,6 +126,7 @@ NODE_METHODS = {
         adopt_sharing_rules
         read_policy describe_policy commit_admin_action read_tokens read_wall_time verify_site_id read_audit
         review_access_request decide_access_request list_access_requests ping_node forward_call
+        probe_leader
         open_export read_export close_export import_entries erase_dead_rows find_padded_ids
         await_positions update_policy_copy read_erasure_scope
         read_removals find_retained_indexes find_revived_items run_revival_check exchange_revival_checks
@@ -140,6 +142,7 @@ NODE_METHODS = {
         abandon_versions finish_witness_repair
         get_site_progress run_round_step read_masked_update store_vocabulary
         read_site_level read_placement end_round fence_versions ping_node forward_call
+        probe_leader
         reserve_number store_model read_witness adopt_record read_model
     """,
 }
