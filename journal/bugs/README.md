@@ -40,6 +40,7 @@ One file per bug, with its cause, fix and test.
 - [A late bank that the others block delays every cutover](blocked-bank-holds-cutover.md)
 - [Fragments of a broken private CSV row were shared](broken-csv-shares-private-text.md)
 - [A build's duration reveals a bank's size (open)](build-duration-reveals-size.md)
+- [Bursts and retries overdrew quotas (a remainder is open)](bursts-and-retries-overdraw-quotas.md)
 - [A search's filter replaced the shared site filter](call-filter-drops-site-filter.md)
 - [A search's condition replaced the shared one on the same field](call-filter-replaces-shared-condition.md)
 - [A cancellation missed parts of a write, and a cancelled deletion got 200](cancellation-misses-parts-of-a-write.md)
@@ -85,6 +86,7 @@ One file per bug, with its cause, fix and test.
 - [An invalid reload ended the coordinator](coordinator-exits-on-invalid-reload.md)
 - [A site with a corrupt database was reported as healthy](corrupt-site-reported-healthy.md)
 - [One death during a planned restart stopped a shard](crash-during-resize-stops-shard.md)
+- [A cursor ended long before 110,000 hits](cursor-ends-early.md)
 - [The short fault run with cursors could check nothing](cursor-run-checks-nothing.md)
 - [Cursors dropped and repeated hits](cursors-drop-hits.md)
 - [One cut link between two nodes blocks a cutover](cut-link-blocks-cutover.md)
@@ -201,6 +203,7 @@ One file per bug, with its cause, fix and test.
 - [A large audit block could not be exported](large-audit-block-is-not-exported.md)
 - [The term index of large documents was never saved](large-documents-term-index-not-saved.md)
 - [A case whose id was a large double survived its deletion](large-float-case-is-not-deleted.md)
+- [A large write was sent to the followers again and again, and found a new leader late](large-writes-are-resent.md)
 - [A failed operation takes effect after an unequal restore](late-bank-commits-failed-operation.md)
 - [A surviving gateway that started late kept a lost model](late-gateway-keeps-lost-model.md)
 - [A shard stays down after two disks were mounted late](late-mounted-disks-stop-shard.md)
@@ -239,6 +242,7 @@ One file per bug, with its cause, fix and test.
 - [A private row was shared when its derived id changed](moved-private-row.md)
 - [A moved row keeps a shared chunk](moved-row-keeps-shared-chunk.md)
 - [A leader without room for a term segment blocked all puts](nearly-full-leader.md)
+- [One search over nested metadata held the gateway's event loop](nested-metadata-stalls-gateway.md)
 - [A new replica counted as a second lost disk](new-replica-counts-as-lost-disk.md)
 - [The newest backup leaves a document whose case was deleted before it](newer-backup-omits-case-deletion.md)
 - [After a resize, a node deleted the shard in another node's directory](node-deletes-foreign-directory.md)
@@ -266,6 +270,7 @@ One file per bug, with its cause, fix and test.
 - [The owner's audit log misstated decisions, reads and shed searches](owner-audit-misstates-access.md)
 - [A padded case misses its CSV rows](padded-case-misses-csv-rows.md)
 - [Padded ids were merged or missed](padded-ids-merge-or-miss.md)
+- [A write handled all training pairs of its documents in one step](pairs-stall-replicas.md)
 - [An interrupted restore left a shard in its earlier state](partial-install.md)
 - [A piped text file replaced the one before it](piped-file-replaces-earlier-file.md)
 - [A flag in a similar column was ignored](private-flag-in-metadata.md)
@@ -275,6 +280,7 @@ One file per bug, with its cause, fix and test.
 - [Provisioning again overwrote the CA key, dropped revocations and revived removed tokens](provisioning-again-discards-secrets.md)
 - [Provisioning restored a removed token, certificate or authority](provisioning-restores-removed-trust.md)
 - [A put before a site's second restore misses the backup's private flag](put-before-second-restore-stays-shared.md)
+- [Puts were paced by their number of documents and bytes, not by their cost](puts-are-paced-by-count.md)
 - [Bulk puts delayed model downloads](puts-delay-model-downloads.md)
 - [A query's identifier absorbed adjacent words](query-identifier-absorbs-neighbours.md)
 - [Routes ignored the query string](query-parameters-ignored.md)
