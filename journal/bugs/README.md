@@ -41,6 +41,7 @@ One file per bug, with its cause, fix and test.
 - [Fragments of a broken private CSV row were shared](broken-csv-shares-private-text.md)
 - [A build's duration reveals a bank's size (open)](build-duration-reveals-size.md)
 - [Bursts and retries overdrew quotas (a remainder is open)](bursts-and-retries-overdraw-quotas.md)
+- [One user's matches delayed every other user's events](busy-watch-delays-other-users.md)
 - [A search's filter replaced the shared site filter](call-filter-drops-site-filter.md)
 - [A search's condition replaced the shared one on the same field](call-filter-replaces-shared-condition.md)
 - [A cancellation missed parts of a write, and a cancelled deletion got 200](cancellation-misses-parts-of-a-write.md)
@@ -158,6 +159,7 @@ One file per bug, with its cause, fix and test.
 - [A flag conflict reported a shared row as private](flag-conflict-reports-shared-row-as-private.md)
 - [A flag conflict restored old text, or left a row shared](flag-conflict-reverts-row.md)
 - [Another consortium's registry activated a version that did not exist](foreign-registry.md)
+- [A forgotten policy made old matches give events](forgotten-policy-invents-events.md)
 - [A gateway with the former shard count acknowledged writes without effect](former-shard-count-misroutes-writes.md)
 - [A gateway with the former shard count wrote backups that lacked half of the documents](former-shard-count-truncates-backup.md)
 - [A fragment before a number is shared](fragment-before-number-is-shared.md)

@@ -338,6 +338,22 @@ def test_old_match_that_is_hidden_during_a_late_baseline_gives_no_event(cluster,
         expect_events(cluster, analyst, watch, "concealed", [], [NORTH])
 
 
+@pytest.mark.parametrize(("value_count", "change_count"), [(1_000, 8), (1, 70)])
+def test_old_match_gives_no_event_after_more_policy_changes_than_the_history_keeps(
+    cluster, analyst, north, north_admin, value_count, change_count
+):
+    term = f"forgotten{'x' * change_count}"
+    north.put_document(term, "draft", {"country": "FR"})
+    north.put_document(term, term, {"country": "FR"})
+    watch = create_watch(analyst, terms=[term])
+    for change in range(change_count):
+        countries = ["DE", *(f"{change}-{index:040}" for index in range(value_count - 1))]
+        north_admin.change_policy(share_filters={OWN: {"country": countries}, SOUTH: {"change": change}})
+    expect_events(cluster, analyst, watch, term, [], [NORTH])
+    north_admin.change_policy(share_filters={})
+    expect_events(cluster, analyst, watch, term, [], [NORTH])
+
+
 def list_audit_records(cluster, purpose):
     page = cluster.create_client(NORTH, "auditor").query_audit(kind="foreign_watch", limit=1_000)
     return [each.fields for each in page.records if each.fields["purpose"] == purpose]

@@ -305,8 +305,17 @@ class PastVisibility(Struct, frozen=True, array_like=True):
     end_time_ms: int
 
 
+class VisibilityHistory(Struct, frozen=True, array_like=True):
+    """`changes` are oldest first. What was visible before `start_time_ms` is forgotten."""
+
+    since_level = 2
+
+    changes: tuple[PastVisibility, ...] = ()
+    start_time_ms: int = 0
+
+
 class ShardScanRequest(Struct, frozen=True, array_like=True):
-    """`visibility` is None for the own site, and `history` has the earlier ones, oldest first.
+    """`visibility` is None for the own site, and `history` has the earlier ones since `history_start_ms`.
 
     The caller knows the matches below `known_row_count` that match under all `known_visibilities`.
     """
@@ -321,6 +330,7 @@ class ShardScanRequest(Struct, frozen=True, array_like=True):
     history: Annotated[tuple[PastVisibility, ...], gate_field(2)] = ()
     known_visibilities: Annotated[tuple[Visibility, ...], gate_field(2)] = ()
     known_row_count: Annotated[int, gate_field(2)] = 0
+    history_start_ms: Annotated[int, gate_field(2)] = 0
 
 
 class ShardMatches(Struct, frozen=True, array_like=True):
@@ -384,5 +394,5 @@ SCAN_SHARD = Method(
 READ_SITE_SCOPE = Method("read_site_scope", Empty, SiteScope, Caller.OWN_NODE)
 # Takes a member, and the revision of a `SiteScope`'s policy, which must still be current.
 READ_VISIBILITY_HISTORY = Method(
-    "read_visibility_history", tuple[str, int], tuple[PastVisibility, ...], Caller.OWN_NODE, since_level=2
+    "read_visibility_history", tuple[str, int], VisibilityHistory, Caller.OWN_NODE, since_level=2
 )

@@ -5,7 +5,7 @@ from itertools import islice
 import msgspec
 
 from tenbridge.protocol.policy import ShareFilter, SitePolicy
-from tenbridge.protocol.watches import PastVisibility, Visibility
+from tenbridge.protocol.watches import PastVisibility, Visibility, VisibilityHistory
 from tenbridge.storage.document_store import DocumentStore
 
 MIN_FEATURE_LEVEL = 2
@@ -51,16 +51,20 @@ def has_history(store: DocumentStore) -> bool:
     return any(islice(store.scan_entries(_CHANGE), 1))
 
 
-def read_history(store: DocumentStore, policy: SitePolicy, site: str) -> tuple[PastVisibility, ...]:
-    """Return the changes up to `policy` that concerned the member `site`, oldest first. Thread-safe."""
+def read_history(store: DocumentStore, policy: SitePolicy, site: str) -> VisibilityHistory:
+    """Return the changes up to `policy` that concerned the member `site`. Thread-safe."""
     history, later, size = [], get_visibility(policy, site), 0
-    for key, value in reversed(list(store.scan_items(_CHANGE))):
+    items, start_time_ms = list(store.scan_items(_CHANGE)), 0
+    for key, value in reversed(items):
         change = msgspec.msgpack.decode(value, type=_Change)
+        if len(items) == MAX_CHANGE_COUNT:
+            start_time_ms = change.time_ms
         settings = SitePolicy(released_fields=change.released_fields, share_filters=change.share_filters)
         if (revision := int.from_bytes(key)) > policy.revision:
             continue
         if (visibility := get_visibility(settings, site)) != later:
             if (size := size + len(_encode(visibility))) > MAX_MEMBER_BYTES:
+                start_time_ms = change.time_ms
                 break
             history.append(PastVisibility(later := visibility, revision, change.time_ms))
-    return tuple(reversed(history))
+    return VisibilityHistory(tuple(reversed(history)), start_time_ms)

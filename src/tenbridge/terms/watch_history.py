@@ -2,7 +2,7 @@
 
 A known match gives an event only on evidence that a write has ended it: a delete, or a put whose version
 fails both under the policy of its time and under the last one that showed its predecessor. A version that is
-no longer stored is no evidence.
+no longer stored is no evidence, and neither is a forgotten policy.
 """
 
 import hashlib
@@ -53,6 +53,7 @@ class MatchHistory:
         visibility: Visibility | None,
         history: tuple[PastVisibility, ...],
         walks: WalkCache,
+        history_start_ms: int = 0,
         first_new_row: float = 0,
         start_time_ms: int = 0,
     ) -> None:
@@ -61,6 +62,7 @@ class MatchHistory:
         self._visibility = visibility
         self._history = history
         self._walks = walks
+        self._history_start_ms = history_start_ms
         self._first_new_row = first_new_row
         self._start_time_ms = start_time_ms
         self._current_rows: Sequence[int] = ()
@@ -69,7 +71,7 @@ class MatchHistory:
 
     @cached_property
     def _digest(self) -> bytes:
-        inputs = self._query, self._visibility, self._history, self._first_new_row
+        inputs = self._query, self._visibility, self._history, self._history_start_ms, self._first_new_row
         return hashlib.sha256(msgspec.msgpack.encode(inputs, order="deterministic")).digest()
 
     def create_match(self, document_id: str, record_rows: Sequence[int], deadline: float) -> Match | None:
@@ -117,6 +119,9 @@ class MatchHistory:
 
     def _find_match_time(self, rows: Sequence[int], start_time_ms: int, end_time_ms: float) -> int | None:
         """Return when a version first matched between these times."""
+        if start_time_ms < self._history_start_ms:
+            visibilities = dict.fromkeys([self._visibility, *(each.visibility for each in self._history)])
+            return start_time_ms if any(self._match_rows(rows, each) for each in visibilities) else None
         change_times = [
             each.end_time_ms for each in self._history if start_time_ms < each.end_time_ms <= end_time_ms
         ]

@@ -36,7 +36,7 @@ MAX_REINDEXED_ROWS = 16
 class WatchScan:
     """One shard at one moment. `rows` omit the private ones for a foreign member. Any thread may scan.
 
-    The fields from `visibility` to `known_row_count` are those of `ShardScanRequest`.
+    The fields from `visibility` to `history_start_ms` are those of `ShardScanRequest`.
     """
 
     store: DocumentStore
@@ -48,6 +48,7 @@ class WatchScan:
     history: tuple[PastVisibility, ...] = ()
     known_visibilities: tuple[Visibility, ...] = ()
     known_row_count: int = 0
+    history_start_ms: int = 0
     walks: WalkCache = field(default_factory=WalkCache)
 
     def find_matches(
@@ -130,7 +131,7 @@ class WatchScan:
         yield query.number + 1, 0, None
 
     def _open_history(self, query: WatchQuery) -> MatchHistory:
-        arguments = self.store, query, self.visibility, self.history, self.walks
+        arguments = self.store, query, self.visibility, self.history, self.walks, self.history_start_ms
         if self.start_times_ms is None:
             return MatchHistory(*arguments)
         row = find_first_row(self.store, time_ms := self.start_times_ms[query.number])

@@ -2,7 +2,7 @@
 
 A new watch first gets its *baseline*: the records that already match it. It then joins the lane, whose
 position is not ahead of that baseline. So each row is scanned for the baseline, by a poll, or by both.
-The users' baselines take turns, so that one user's broad watches delay no other user's.
+The users' baselines take turns, and polls have a `Bypass`, so that one user's broad watches delay no other's.
 """
 
 import asyncio
@@ -29,6 +29,7 @@ from tenbridge.errors import (
     UnsupportedMethodError,
 )
 from tenbridge.gateway.search.versions import VersionTracker
+from tenbridge.gateway.watches.bypass import Bypass
 from tenbridge.gateway.watches.clock_offset import ClockOffset
 from tenbridge.limits import MAX_ENTRY_BYTES, MAX_ENTRY_ITEMS
 from tenbridge.protocol.api import MissingReason
@@ -130,6 +131,7 @@ class LanePoller:
         self._pages: dict[int, _Pages] = {}
         self._baselines: dict[str, _Baseline] = {}
         self._poll_count = 0
+        self._bypass = Bypass()
         self._site_offset = ClockOffset()
         self._commit_time = self._poll_time = self._baseline_time = -math.inf
         # When the unfinished poll began. It is infinite without one, and None if that is unknown.
@@ -232,10 +234,37 @@ class LanePoller:
                 self._record_check(self._scan_start_time)
                 self._poll_time = self._scan_start_time + self._get_interval()
         if scan.is_complete:
-            self._scan_start_time = math.inf
+            self._scan_start_time, self._bypass = math.inf, Bypass()
+        else:
+            await self._advance_bypass(scan.matches)
         if read_clock() >= self._commit_time + POSITION_COMMIT_INTERVAL_S:
             await self._commit_update(self._progress)
             self._commit_time = read_clock()
+
+    async def _advance_bypass(self, lane_matches: list[Match]) -> None:
+        """Scan one step for the watches whose owners have few matches in the unfinished poll."""
+        bypass, start_time = self._bypass, read_clock()
+        bypass.count_matches(self._list_owners(lane_matches))
+        if not (busy_owners := bypass.busy_owners) or start_time < bypass.poll_time:
+            return
+        contents: _Pages = {}
+        for _, watches in sorted(self._joined.items()):
+            if numbers := [key for key, each in watches.items() if each.stored.owner not in busy_owners]:
+                contents |= _create_page([watches[number] for number in sorted(numbers)])
+        bypass.poll_time = start_time + self._get_interval()
+        # Its failure, such as a refusal of the further pages, must not delay the lane.
+        with suppress(TenbridgeError):
+            if contents:
+                scan = await self._scan_site(contents, bypass.position or self._progress.position)
+                await self._commit_matches(scan.matches)
+                bypass.position = scan.position
+                if not scan.is_complete:
+                    bypass.count_matches(self._list_owners(scan.matches))
+                    bypass.poll_time = start_time
+
+    def _list_owners(self, matches: list[Match]) -> list[str]:
+        watches = (self._joined.get(each.number // WATCHES_PER_PAGE, {}).get(each.number) for each in matches)
+        return [watch.stored.owner for watch in watches if watch is not None]
 
     async def _advance_baseline(self) -> None:
         """Scan one step for the owner whose turn it is."""
@@ -299,6 +328,7 @@ class LanePoller:
         if baseline.lane_position != self._progress.position:
             self._scan_start_time = None
         self._progress, self._poll_count = progress, baseline.poll_count
+        self._bypass.position = b""
         for other in self._baselines.values():
             if other.poll_count > baseline.poll_count:
                 other.lane_position, other.poll_count = baseline.lane_position, baseline.poll_count

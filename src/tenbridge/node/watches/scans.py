@@ -25,7 +25,6 @@ from tenbridge.protocol.watches import (
     SCAN_SITE,
     Match,
     PagedReply,
-    PastVisibility,
     QueryPages,
     ShardCursor,
     ShardMatches,
@@ -33,6 +32,7 @@ from tenbridge.protocol.watches import (
     SiteScan,
     SiteScanRequest,
     SiteScope,
+    VisibilityHistory,
     call_with_pages,
 )
 from tenbridge.storage.put_history import find_last_time
@@ -55,7 +55,7 @@ class WatchScanService:
         self._audit = audit
         self._auditor = WatchAuditor(audit)
         # By member, with the policy's revision.
-        self._histories: dict[str, tuple[int, tuple[PastVisibility, ...]]] = {}
+        self._histories: dict[str, tuple[int, VisibilityHistory]] = {}
         # By shard and generation.
         self._walks: defaultdict[tuple[int, int], WalkCache] = defaultdict(WalkCache)
         self._pages = PageCache()
@@ -77,18 +77,21 @@ class WatchScanService:
         released_fields = None if visibility is None else visibility.released_fields
         if not pages:
             return PagedReply(SiteScan(self._shards.clock.read_time(), released_fields))
-        history: tuple[PastVisibility, ...] = ()
+        history = VisibilityHistory()
         if visibility is not None:
             await self._check_purposes(caller, scope, pages.values(), request.start_times_ms is not None)
             history = await self._get_history(caller.site, scope)
-        codec = PositionCodec(scope.secret, caller.site, self._shards.shard_count, visibility, history)
+        codec = PositionCodec(
+            scope.secret, caller.site, self._shards.shard_count, visibility, history.changes
+        )
         position, start_times_ms = codec.decode_position(request.position), request.start_times_ms
         new_numbers = list(start_times_ms or ()) if position is None else []
         if start_times_ms is not None and position is not None and position.is_outdated:
             position = None
         template = ShardScanRequest(
-            QueryPages([]), 0, caller.site, visibility, ShardCursor(), start_times_ms, 0, history
+            QueryPages([]), 0, caller.site, visibility, ShardCursor(), start_times_ms, 0, history.changes
         )
+        template = replace(template, history_start_ms=history.start_time_ms)
         if position is not None:
             template = replace(template, known_visibilities=codec.list_known_visibilities(position))
         results = await self._scan_shards(template, pages, position)
@@ -129,9 +132,9 @@ class WatchScanService:
                 await self._auditor.record_scan(caller, pages, [], [], numbers)
             raise PermissionDeniedError(f"site={self._site.entry.name!r} requires a purpose")
 
-    async def _get_history(self, site: str, scope: SiteScope) -> tuple[PastVisibility, ...]:
+    async def _get_history(self, site: str, scope: SiteScope) -> VisibilityHistory:
         if not scope.has_history:
-            return ()
+            return VisibilityHistory()
         revision = scope.policy.revision
         if (cached := self._histories.get(site)) is None or cached[0] != revision:
             history = await self._site.call_any(READ_VISIBILITY_HISTORY, (site, revision), CALL_TIMEOUT_S, 0)
@@ -226,7 +229,7 @@ class WatchScanService:
             raise UnavailableError("not every shard has received a model yet")
         return SiteScope(access.policy, access.site_id, has_history(replica.state.store))
 
-    async def _read_history(self, caller: Identity, request: tuple[str, int]) -> tuple[PastVisibility, ...]:
+    async def _read_history(self, caller: Identity, request: tuple[str, int]) -> VisibilityHistory:
         site, revision = request
         if (policy := (await self._read_scope(caller, Empty())).policy).revision != revision:
             raise UnavailableError("the policy changed during the scan")
@@ -255,5 +258,6 @@ def _create_scan(replica: ShardReplica, request: ShardScanRequest, walks: WalkCa
         request.history,
         request.known_visibilities,
         request.known_row_count,
+        request.history_start_ms,
         walks,
     )
