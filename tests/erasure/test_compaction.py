@@ -112,3 +112,19 @@ def test_file_that_a_concurrent_read_kept_is_removed(tmp_path):
     compaction = wait_until(compact_beside_read)
     compaction.remove_unused_files()
     wait_until(lambda: not compaction.list_obsolete_files())
+
+
+def test_bottom_file_after_one_that_the_range_has_just_rewritten_is_compacted(tmp_path):
+    database, canary = open_database(tmp_path), os.urandom(64)
+    for prefix in (b"a", b"b", b"c"):
+        database[prefix + b"0"], database[prefix + b"1"] = b"kept", canary if prefix == b"c" else b"value"
+        # The reader keeps the value in the bottom level, beside its tombstone.
+        reader = ReadSnapshots(database).open_snapshot()
+        if prefix == b"c":
+            database.delete(b"c1")
+        Compaction(database).compact_range((prefix, prefix + b"2"))
+        del reader
+    assert len(database.live_files()) == 3 and is_on_disk(tmp_path, canary)
+    database.delete(b"b1")
+    Compaction(database).compact_range((None, None))
+    assert not is_on_disk(tmp_path, canary)

@@ -45,13 +45,18 @@ class Compaction:
         self._input_names |= {path.name for path in list_matching_paths(self._directory, r"\d{6,}\.sst")}
         options = CompactOptions()
         options.set_exclusive_manual_compaction(False)
-        options.set_bottommost_level_compaction(BottommostLevelCompaction.force_optimized())
         old_names, old_error_count = self._list_files_starting_in(key_range), self._count_errors()
-        self._database.compact_range(*key_range, options)
-        # rocksdict discards the status. RocksDB counts a failed compaction, but not one that it skips
-        # because of an earlier failure; only the unchanged files reveal that.
-        error_count = self._count_errors() - old_error_count
-        remaining_names = sorted(old_names & self._list_files_starting_in(key_range))
+        # The first mode skips the bottom files that it has just written, but in RocksDB 9.8 also all old ones
+        # that follow an old and a new one. The second rewrites them all.
+        for mode in (BottommostLevelCompaction.force_optimized(), BottommostLevelCompaction.force()):
+            options.set_bottommost_level_compaction(mode)
+            self._database.compact_range(*key_range, options)
+            # rocksdict discards the status. RocksDB counts a failed compaction, but not one that it skips
+            # because of an earlier failure; only the unchanged files reveal that.
+            error_count = self._count_errors() - old_error_count
+            remaining_names = sorted(old_names & self._list_files_starting_in(key_range))
+            if error_count or not remaining_names:
+                break
         if error_count or remaining_names:
             raise OSError(
                 f"the compaction of database {self._directory} failed with "
