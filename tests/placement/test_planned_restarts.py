@@ -4,6 +4,7 @@ import os
 import signal
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -11,7 +12,7 @@ import pytest
 from tenbridge.node.maintenance.restarts import RECORD_FILE
 from tests.operations.support import SETTINGS
 from tests.placement.support import check_documents, list_nodes, list_resize_arguments
-from tests.process.support import Gateway, create_texts, put_texts
+from tests.process.support import Gateway, apply_patches, create_texts, put_texts
 from tests.support import wait_until
 from tests.support.commands import COMMAND
 
@@ -96,3 +97,19 @@ def test_clean_restarts_survive_the_death_of_either_voter(cluster):
     cluster.terminate(*names)
     cluster.restart(*names)
     wait_for_writes(cluster)
+
+
+def test_stopping_node_answers_its_running_search(start_cluster):
+    with apply_patches("hold_scans"):
+        cluster = start_cluster(settings=SETTINGS, sites=1, shards=1, replicas=1, nodes_per_site=1)
+    put_texts(cluster, TEXTS)
+    gateway, node = Gateway(cluster), cluster.get_process(VOTERS[0])
+    (hold_file := Path(node.data_directory, "hold-scans")).touch()
+    with ThreadPoolExecutor(1) as executor:
+        response = executor.submit(gateway.search, "case", timeout_ms=30_000)
+        wait_until(Path(node.data_directory, "scan-held").exists)
+        os.kill(node.pid, signal.SIGTERM)
+        wait_until(lambda: "unreachable" in str(gateway.search("case", timeout_ms=1_000)))
+        hold_file.unlink()
+        assert response.result().get("hits"), response.result()
+    wait_until(lambda: node.name not in cluster.list_running())

@@ -24,6 +24,18 @@ def test_doubling_and_halving_copy_half_of_the_replicas(seed):
     assert site.min_serving_count == 2
 
 
+@pytest.mark.parametrize(("node_count", "target_count"), [(9, 12), (12, 9), (6, 12)])
+def test_one_serving_node_restarts_at_a_time(node_count, target_count):
+    site = SiteModel(0, node_count)
+    site.resize(range(target_count))
+    counts = set()
+    while site.placement.is_moving:
+        site.run_step()
+        nodes = site.placement.nodes
+        counts.add(sum(not site.ready.get(node.name, set()).issuperset(node.shards) for node in nodes))
+    assert counts == {0, 1}
+
+
 @pytest.mark.parametrize("seed", range(30))
 def test_resizes_that_interrupt_each_other_keep_two_replicas_serving(seed):
     site = SiteModel(seed, 3 + seed % 5)

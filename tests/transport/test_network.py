@@ -125,6 +125,30 @@ def test_concurrent_calls_of_any_size_get_their_own_replies(run_scenario):
     run_scenario(scenario)
 
 
+@pytest.mark.parametrize("is_answered", [True, False])
+def test_draining_refuses_new_calls_and_awaits_the_running_ones(run_scenario, is_answered):
+    async def scenario(testbed):
+        server, calls, dropped_bodies = await testbed.start_server("a-0", echo_request), [], []
+        method = Method("search", bytes, bytes, ECHO.callers)
+        server.register_callback(method, lambda call, _: calls.append(call))
+        server.watch_dropped_calls(method, lambda _, body: dropped_bodies.append(body))
+        peer = testbed.create_network("a-1").get_peer("a-0")
+        running_call = asyncio.create_task(peer.call(method, b"", 60))
+        await wait_until(lambda: calls)
+        draining = asyncio.create_task(server.drain_calls([method], 60 if is_answered else 0.05))
+        with pytest.raises(UnreachableError, match="a-0 is stopping"):
+            await peer.call(method, b"late", 60)
+        assert (await peer.call(ECHO, b"", 60), dropped_bodies) == (b"a-1", [b"late"])
+        if is_answered:
+            assert not draining.done()
+            calls[0].reply(b"hits")
+            assert await running_call == b"hits"
+        await asyncio.wait_for(draining, 30)
+        running_call.cancel()
+
+    run_scenario(scenario)
+
+
 def test_congested_connection_refuses_calls_and_delivers_the_queued_ones_in_order(run_scenario, monkeypatch):
     monkeypatch.setattr("tenbridge.transport.connection.MAX_QUEUED_BYTES", 1 << 20)
 

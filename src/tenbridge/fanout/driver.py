@@ -8,7 +8,7 @@ from typing import Generic
 
 from tenbridge.clock import read_clock
 from tenbridge.config import SiteEntry
-from tenbridge.errors import TenbridgeError
+from tenbridge.errors import TenbridgeError, UnreachableError
 from tenbridge.fanout.routing import HedgePolicy, Route, Target
 from tenbridge.fanout.state import Attempt, Fanout, Subrequest, UnitT, classify_error
 from tenbridge.loop_lag import TIMER_RESOLUTION_S
@@ -88,6 +88,8 @@ class FanoutDriver(Fanout[UnitT], Generic[UnitT, ReplyT]):
     def handle_result(self, attempt: Attempt[UnitT], result: ReplyT | TenbridgeError) -> None:
         now = read_clock()
         if isinstance(result, TenbridgeError):
+            # A stopping node keeps its connections until its running searches have ended.
+            attempt.target.is_catching_up |= isinstance(result, UnreachableError)
             self.record_failure(attempt, classify_error(result), now)
         else:
             self.record_reply(attempt, result, now)

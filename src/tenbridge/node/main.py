@@ -204,7 +204,7 @@ async def _run_services(
         logger.info("listening on %s with shards %s", config.listen_address, sorted(shards.replicas))
         await restart.wait_for_end()
         if not replication.done():
-            await leadership.transfer_leadership()
+            await asyncio.gather(leadership.transfer_leadership(), restart.drain_searches())
             await restart.poll_nodes(shards)
         has_failed = replication.done()
         if not has_failed:

@@ -268,11 +268,24 @@ class _StepPlanner:
             and report.activity is None
             and not (self._awaits_erasure and node.hosted_shards)
             and self._disturbed_shards.isdisjoint(node.hosted_shards)
+            and not (node.shards and not ignored_names and self._is_other_voter_restarting(node))
             and all(
                 self._list_serving_voters(shard) | ignored_names | {node.name}
                 >= set(self._placement.list_voters(shard))
                 for shard in node.shards
             )
+        )
+
+    def _is_other_voter_restarting(self, node: PlacedNode) -> bool:
+        """At its peak load, a site has the capacity to do without one node, but not one of each shard."""
+        return any(
+            other.is_restarting
+            and other.name != node.name
+            and not all(
+                other == self._placement.get_node(other.name) and self._is_ready(other.name, shard)
+                for shard in other.shards
+            )
+            for other in self.nodes.values()
         )
 
     def _restart_node(self, node: PlacedNode, hosted_shards: Shards) -> None:

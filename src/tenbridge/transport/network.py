@@ -3,6 +3,7 @@
 import asyncio
 from collections import Counter, defaultdict
 from collections.abc import Awaitable, Callable, Iterable
+from contextlib import suppress
 from typing import Any
 
 from cryptography import x509
@@ -22,6 +23,8 @@ from tenbridge.transport.server import Dispatcher, IncomingCall, ServerConnectio
 from tenbridge.transport.site_client import SiteClient
 
 __all__ = ["IncomingCall", "Network", "Peer", "SiteClient"]
+
+DRAIN_POLL_INTERVAL_S = 0.01
 
 RECONNECTION_STEP_S = 0.5
 
@@ -191,6 +194,15 @@ class Network:
             )
         except OSError as error:
             raise ConfigurationError(f"listen_address={address!r}: {error}") from error
+
+    async def drain_calls(self, methods: Iterable[Method[Any, Any]], timeout_s: float) -> None:
+        """Refuse further calls of `methods`. Return once the running ones have ended, or at the timeout."""
+        self._dispatcher.draining_names = names = frozenset(method.name for method in methods)
+        connections = self._dispatcher.connections
+        with suppress(TimeoutError):
+            async with asyncio.timeout(timeout_s):
+                while any(call.method_name in names for each in connections for call in each.calls.values()):
+                    await asyncio.sleep(DRAIN_POLL_INTERVAL_S)
 
     def close(self) -> None:
         if self._server is not None:

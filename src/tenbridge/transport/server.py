@@ -18,6 +18,7 @@ from tenbridge.errors import (
     PermissionDeniedError,
     TenbridgeError,
     UnavailableError,
+    UnreachableError,
     UnsupportedMethodError,
 )
 from tenbridge.limits import MAX_FRAME_BYTES
@@ -129,6 +130,8 @@ class Dispatcher:
         self.identity = identity
         self.handlers: dict[int, tuple[Method[Any, Any], CallHandler]] = {}
         self.drop_handlers: dict[int, CallHandler] = {}
+        # A stopping process refuses these methods.
+        self.draining_names: frozenset[str] = frozenset()
         self.connections: set[ServerConnection] = set()
         self.on_sender_clock: Callable[[str, float], None] | None = None
 
@@ -225,6 +228,9 @@ class ServerConnection(Connection):
             if self.is_congested or len(self.calls) > MAX_CALLS_PER_CONNECTION:
                 self._report_dropped_call(call, method_code, body)
                 raise OverloadedError(f"the connection has call_count={len(self.calls)} or unread replies")
+            if method.name in self._dispatcher.draining_names:
+                self._report_dropped_call(call, method_code, body)
+                raise UnreachableError(f"{self._dispatcher.identity.name} is stopping")
             request = method.decode_request(body)
         except TenbridgeError as error:
             call.fail(error)

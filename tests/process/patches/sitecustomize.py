@@ -201,6 +201,30 @@ def delay_scans():
     ShardScan.limit_time = lambda *_: None
 
 
+def hold_scans():
+    """A scan creates `scan-held`, and waits while its node has a file `hold-scans`. A stop waits too."""
+    if "tenbridge.node" in sys.orig_argv:
+        from tenbridge.config import NodeConfig, load_config
+        from tenbridge.node.maintenance import restarts
+        from tenbridge.terms.scan import ShardScan
+
+        find_hits, directory = (
+            ShardScan.find_hits,
+            load_config(Path(sys.orig_argv[-1]), NodeConfig).data_directory,
+        )
+
+        def find_hits_when_released(self, batch):
+            while (directory / "hold-scans").exists():
+                (directory / "scan-held").touch()
+                time.sleep(0.01)
+                yield
+            return (yield from find_hits(self, batch))
+
+        ShardScan.find_hits = find_hits_when_released
+        ShardScan.limit_time = lambda *_: None
+        restarts.DRAIN_TIMEOUT_S = 120
+
+
 def simulate_low_disk():
     """A directory that holds a file named `low-disk` reports one free megabyte."""
     read_disk_usage = shutil.disk_usage

@@ -1,4 +1,4 @@
-"""Ends a node's process so that its next one need not wait for a dead peer (journal/restart-proofs.md)."""
+"""Ends a node's process so that no search fails, and its next one need not wait for a dead peer."""
 
 import asyncio
 import logging
@@ -11,6 +11,13 @@ import msgspec
 
 from tenbridge.files import sync_path
 from tenbridge.node.state.shards import LocalShards
+from tenbridge.protocol.search import (
+    PING_SEARCH,
+    SEARCH_SHARDS,
+    SEARCH_SHARDS_BULK,
+    SEARCH_SITE,
+    SEARCH_SITE_BULK,
+)
 from tenbridge.replication.stop_records import StopRecord
 from tenbridge.storage.feature_level import FeatureLevelFile
 from tenbridge.storage.state_file import StateFile
@@ -20,8 +27,11 @@ logger = logging.getLogger(__name__)
 
 RECORD_FILE = "stop-records"
 RECORD_VARIABLE = "_TENBRIDGE_STOP_RECORDS"
+DRAIN_TIMEOUT_S = 5.0
 POLL_TIMEOUT_S = 0.5
 POLL_INTERVAL_S = 0.005
+
+_SEARCH_METHODS = (SEARCH_SITE, SEARCH_SITE_BULK, SEARCH_SHARDS, SEARCH_SHARDS_BULK, PING_SEARCH)
 
 StopRecords = dict[int, StopRecord]
 
@@ -37,6 +47,7 @@ class NodeRestart:
     ) -> None:
         self._stop_requested = stop_requested
         self._end_requested = asyncio.Event()
+        self._network = network
         self._name = network.identity.name
         self._site = network.get_site(network.identity.site)
         self._level_file = level_file
@@ -71,6 +82,10 @@ class NodeRestart:
         finally:
             for wait in waits:
                 wait.cancel()
+
+    async def drain_searches(self) -> None:
+        """Another replica would repeat a running search from its start, and may have no time left."""
+        await self._network.drain_calls(_SEARCH_METHODS, DRAIN_TIMEOUT_S)
 
     async def poll_nodes(self, shards: LocalShards) -> None:
         """Return once enough nodes have shown that they could confirm the records, or after a timeout."""
