@@ -15,7 +15,7 @@ from tenbridge.node.builds.assignments import AssignmentSharing
 from tenbridge.node.builds.backfill import Backfill
 from tenbridge.node.builds.embedding import RowEmbedder
 from tenbridge.node.builds.local_backfill import LocalBackfill
-from tenbridge.node.builds.samples import SiteSampler
+from tenbridge.node.builds.samples import SiteSampler, create_sample_pacer
 from tenbridge.node.builds.segment_sharing import SegmentSharing
 from tenbridge.node.builds.segments import IndexMaintenance
 from tenbridge.node.builds.stolen_time import StolenTimeMeter
@@ -147,7 +147,7 @@ async def _run_services(
         network, follower, shards, slots, loss_guard, directory, tasks, restart.request_end
     )
     PlacementController(network, follower, shards, tasks)
-    sampler = SiteSampler(network, shards, loss_guard, budget.create_pacer(settings.round_timeout_s))
+    sampler = SiteSampler(network, shards, loss_guard, create_sample_pacer(budget, settings.round_timeout_s))
     PositionService(network, shards, tasks)
     ReadmissionService(network, shards, tasks)
     FeatureLevelService(network, shards, level_file, tasks)

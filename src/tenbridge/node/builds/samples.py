@@ -8,7 +8,7 @@ from itertools import islice
 
 import numpy as np
 
-from tenbridge.background_budget import TaskPacer
+from tenbridge.background_budget import MIN_BYTES_PER_S, BackgroundBudget, TaskPacer
 from tenbridge.errors import UnavailableError
 from tenbridge.index.bitmaps import get_bits
 from tenbridge.index.jobs import IndexJob
@@ -50,6 +50,11 @@ async def _read_texts(replica: ShardReplica, rows: list[int]) -> list[str]:
     """In a thread, because each row of a large shard may need a disk read."""
     documents = await asyncio.to_thread(replica.open_reader().read_documents, rows)
     return [document.text[:MAX_TEXT_CHARACTERS] for document in documents]
+
+
+def create_sample_pacer(budget: BackgroundBudget, round_timeout_s: float) -> TaskPacer:
+    """All banks wait for a sample. Each of its small pages would otherwise queue behind a move's copies."""
+    return budget.create_pacer(round_timeout_s, MIN_BYTES_PER_S)
 
 
 class SiteSampler:
