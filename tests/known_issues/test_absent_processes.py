@@ -13,8 +13,7 @@ from tests.coordinator.test_recovery import activate_round, restore_sites
 from tests.formats.support import extract_archive
 from tests.formats.test_legacy_rows import restore_backup
 from tests.known_issues.support import SETTINGS, SINGLE_NODE, KnownIssueError, detect_known_issue
-from tests.process.support import Gateway, apply_patches
-from tests.process.test_rollout_faults import block_connections, publish_permutation
+from tests.process.support import Gateway
 from tests.support import wait_until
 
 
@@ -54,26 +53,6 @@ def test_restored_row_of_another_shard_is_updated_while_shard_0_is_down(start_cl
     cluster.create_client(role="loader").put_document(document_id, "text")
     cluster.kill(NODES[0])
     response = Gateway(cluster).send("PUT", f"/v1/documents/{document_id}", "loader", {"text": "new"})
-    with detect_known_issue():
-        assert response.status_code == 200, response.text
-
-
-@pytest.mark.xfail(reason="nodes fetch no weights from gateways", raises=KnownIssueError, strict=True)
-def test_late_site_behind_a_firewall_saves_documents_without_a_coordinator(start_cluster):
-    with apply_patches("simulate_unreachable_peers"):
-        settings = SETTINGS | {"min_coverage": 0.6, "rollout_timeout_s": 1}
-        cluster = start_cluster(settings=settings, sites=3, **SINGLE_NODE)
-        coordinator, late_names = cluster.create_coordinator_client(), cluster.list_names(site="site-02")
-        cluster.terminate(*late_names)
-        version = publish_permutation(coordinator)
-        coordinator.wait_for_version(version)
-        cluster.kill("coordinator-0")
-        for site in ("site-00", "site-01"):
-            block_connections(cluster, "site-02-node-0", f"{site}-node-0")
-        cluster.restart(*late_names)
-    gateway = Gateway(cluster, "site-02")
-    wait_until(lambda: gateway.search("text").get("model_version") == version)
-    response = gateway.send("PUT", "/v1/documents/report", "loader", {"text": "text"})
     with detect_known_issue():
         assert response.status_code == 200, response.text
 

@@ -92,6 +92,24 @@ def test_site_that_missed_a_cutover_searches_without_a_coordinator(start_cluster
     wait_until(lambda: not client.search("cash").missing_sites)
 
 
+def test_late_site_behind_a_firewall_saves_documents_without_a_coordinator(start_cluster):
+    with apply_patches("simulate_unreachable_peers"):
+        settings = SETTINGS | {"min_coverage": 0.6, "rollout_timeout_s": 1}
+        cluster = start_cluster(settings=settings, sites=3, **SINGLE_NODE)
+        coordinator, late_names = cluster.create_coordinator_client(), cluster.list_names(site="site-02")
+        cluster.terminate(*late_names)
+        version = publish_permutation(coordinator)
+        coordinator.wait_for_version(version)
+        cluster.kill("coordinator-0")
+        for site in ("site-00", "site-01"):
+            block_connections(cluster, "site-02-node-0", f"{site}-node-0")
+        cluster.restart(*late_names)
+    gateway = Gateway(cluster, "site-02")
+    wait_until(lambda: gateway.search("text").get("model_version") == version)
+    wait_until(lambda: gateway.send("PUT", "/v1/documents/report", "loader", {"text": "text"}).is_success)
+    assert wait_until(lambda: gateway.search("text").get("hits"))[0]["id"] == "report"
+
+
 def test_coordinator_keeps_leading_after_it_reloads_an_outdated_consortium_file(start_cluster):
     cluster = start_cluster(settings=SETTINGS, sites=1, **SINGLE_NODE)
     config_file = Path(cluster.get_process(COORDINATOR).kit_directory) / "config.toml"

@@ -7,6 +7,7 @@ import sys
 import pytest
 
 from tenbridge.errors import UnavailableError
+from tenbridge.node.state.shards import _open_state
 from tenbridge.storage.database import open_database, translate_errors
 from tenbridge.storage.document_store import DocumentStore, scan_flushed_records, scan_row_ids
 from tenbridge.storage.row_table import RowTable
@@ -20,6 +21,13 @@ def test_reopened_database_keeps_its_table_options(tmp_path):
     log = (tmp_path / "LOG").read_text()
     assert "filter_policy: bloomfilter" in log
     assert "block_cache: (nil)" in log
+
+
+def test_new_shard_is_reachable_from_the_data_directory_after_a_power_loss(tmp_path, monkeypatch):
+    synced_paths = set()
+    monkeypatch.setattr("tenbridge.storage.database.sync_path", synced_paths.add)
+    _open_state(tmp_path, 1, is_replicated=True)
+    assert synced_paths >= {tmp_path, tmp_path / "documents", tmp_path / "documents/shard-1"}
 
 
 def test_panic_becomes_an_os_error(tmp_path):

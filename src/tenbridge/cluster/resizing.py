@@ -48,12 +48,8 @@ def start_resize(
     check_site_description(site, directory, changes_nodes=True)
     installed_file = _find_installed_file(directory, consortium_file)
     listed_names = [node.name for node in load_config(installed_file, Consortium).get_site(site.name).nodes]
-    if not any(node.name in listed_names for node in site.nodes):
-        raise ConfigurationError(
-            f"other members find site={site.name!r} through nodes={listed_names}; keep one of them, "
-            f"until every member has installed a consortium file with {directory.entry_file}"
-        )
     with open_admin_client(site, directory) as client:
+        _require_listed_node(site, client.get_status(), listed_names, directory)
         placement = client.resize_site({node.name: node.address for node in site.nodes}, site.spare_count)
     _record_placement(directory, placement)
     provision_site(site, directory, consortium_file, changes_nodes=True)
@@ -61,6 +57,19 @@ def start_resize(
         if not (path := directory.kits_directory / node.name / consortium_file).exists():
             write_atomically(path, installed_file.read_bytes(), PUBLIC_MODE)
     return placement.revision
+
+
+def _require_listed_node(
+    site: SiteDescription, status: StatusResponse, listed_names: list[str], directory: OrganisationDirectory
+) -> None:
+    """A dead node suffices only if the resize removes no listed one that answers."""
+    kept_names = {node.name for node in site.nodes}.intersection(listed_names)
+    answering_names = {node.name for node in status.nodes if node.reachable}.intersection(listed_names)
+    if not kept_names or (answering_names and answering_names.isdisjoint(kept_names)):
+        raise ConfigurationError(
+            f"other members find site={site.name!r} through nodes={listed_names}; keep one of them that "
+            f"answers, until every member has installed a consortium file with {directory.entry_file}"
+        )
 
 
 def finish_resize(

@@ -9,7 +9,7 @@ from tenbridge.coordinator.context import CoordinatorContext
 from tenbridge.errors import UnavailableError
 from tenbridge.protocol.versions import READ_COORDINATOR_MODEL, READ_MODEL
 from tenbridge.rollout.voters import Voters
-from tenbridge.storage.models import SERVED_VERIFICATION_INTERVAL_S, ModelSource
+from tenbridge.storage.models import SERVED_VERIFICATION_INTERVAL_S
 
 T = TypeVar("T")
 
@@ -41,7 +41,7 @@ class WeightsFetcher:
     async def fetch_weights(self, sha256: str, max_age_s: float = 0.0) -> Path:
         """Return the local weights file, copying it from a site or another coordinator if needed."""
         network = self._context.network
-        sources: list[ModelSource] = [
+        sources = [
             (peer, READ_MODEL) for site in self._context.sites for peer in network.get_site(site).peers
         ]
         sources += [

@@ -12,10 +12,15 @@ from tenbridge.encoder.loading import load_encoder
 from tenbridge.errors import UnavailableError
 from tenbridge.files import is_disk_stalled
 from tenbridge.gateway.search.versions import VersionTracker
-from tenbridge.protocol.status import SEND_GATEWAY_HEARTBEAT, GatewayHeartbeat
-from tenbridge.protocol.versions import ADOPT_RECORD, READ_MODEL, Signed
+from tenbridge.protocol.status import (
+    RELAY_MODEL_CHUNK,
+    SEND_GATEWAY_HEARTBEAT,
+    GatewayHeartbeat,
+    RelayedChunk,
+)
+from tenbridge.protocol.versions import ADOPT_RECORD, READ_MODEL, ReadModelRequest, Signed
 from tenbridge.service import FALLBACK_INTERVAL_S, TaskSet, call_for_each
-from tenbridge.storage.models import REPAIR_INTERVAL_S, ModelSource, ModelStore
+from tenbridge.storage.models import CHUNK_TIMEOUT_S, REPAIR_INTERVAL_S, ModelSource, ModelStore
 from tenbridge.storage.record_file import RecordFile
 from tenbridge.transport.network import Peer, SiteClient
 
@@ -99,7 +104,7 @@ class ModelSlots(EncoderSlots):
 
     def _start_heartbeats(self, peer: Peer, tasks: TaskSet) -> None:
         self._heartbeat_events.add(event := asyncio.Event())
-        send_heartbeat, name = partial(self._send_heartbeat, peer), f"heartbeat to {peer.name}"
+        send_heartbeat, name = partial(self._send_heartbeat, peer, tasks), f"heartbeat to {peer.name}"
         tasks.run_periodically(send_heartbeat, HEARTBEAT_INTERVAL_S, name, event, HEARTBEAT_RETRY_INTERVAL_S)
 
     async def _load_models(self) -> None:
@@ -114,11 +119,13 @@ class ModelSlots(EncoderSlots):
         """The files are read again when this gateway, one of its processes or an encoder restarts."""
         await self._store.repair_files(self.fetch_model, list(self._versions.encoders))
 
-    async def _send_heartbeat(self, peer: Peer) -> None:
+    async def _send_heartbeat(self, peer: Peer, tasks: TaskSet) -> None:
         loaded_digests = list(filter(self._is_loaded_by_children, self._versions.encoders))
         disk_failure = "its disk does not complete a write" if is_disk_stalled() else self._disk_failure
         heartbeat = GatewayHeartbeat(loaded_digests, disk_failure)
         reply = await peer.call(SEND_GATEWAY_HEARTBEAT, heartbeat, HEARTBEAT_TIMEOUT_S)
+        if reply.model_request is not None:
+            tasks.spawn(self._relay_model(peer, reply.model_request), f"relay weights to {peer.name}")
         if reply.record is not None:
             record = self._versions.adopt_record(reply.record)
             self._versions.report_site_version(self._site.entry.name, record.active.version)
@@ -126,6 +133,11 @@ class ModelSlots(EncoderSlots):
             known_record, signed = self._versions.record, self._versions.signed_record
             if known_record is not None and signed is not None and known_record.active != record.active:
                 await peer.call(ADOPT_RECORD, signed, HEARTBEAT_TIMEOUT_S)
+
+    async def _relay_model(self, peer: Peer, request: ReadModelRequest | None) -> None:
+        while request is not None:
+            relayed = RelayedChunk(request, await self._store.read_chunk(peer.identity, request))
+            request = (await peer.call(RELAY_MODEL_CHUNK, relayed, CHUNK_TIMEOUT_S)).model_request
 
     async def fetch_model(self, sha256: str) -> str:
         peers = random.sample(self._site.peers, len(self._site.peers))

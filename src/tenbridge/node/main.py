@@ -68,6 +68,7 @@ from tenbridge.service import TaskSet, run_service
 from tenbridge.storage.feature_level import FeatureLevelFile
 from tenbridge.storage.placement import list_stored_shards
 from tenbridge.storage.staging import remove_staging_directory
+from tenbridge.storage.verification import cancel_verifications
 from tenbridge.transport.network import Network
 
 logger = logging.getLogger(__name__)
@@ -192,7 +193,9 @@ async def _run_services(
     reloader.callbacks += [training.apply_config, training_policy.apply_config]
     activities = {"in a training round": training.is_training, "exporting a backup": backups.is_exporting}
     reporter = PlacementReporter(network, hosting, shards, slots, control, activities, erasure, tasks)
-    StatusService(network, shards, slots, backfill, embedder, indexes, erasure, monitor, health, reporter)
+    StatusService(
+        network, shards, slots, backfill, embedder, indexes, erasure, monitor, health, reporter, models.relay
+    )
     leadership = LeadershipBalancer(shards, health, tasks)
     VectorScrubber(shards, tasks)
     repair = DatabaseRepair(network, shards, tasks, restart.request_end)
@@ -211,6 +214,7 @@ async def _run_services(
             await restart.stop_replication(shards)
     finally:
         network.close()
+        cancel_verifications()
         await tasks.close()
     if not has_failed:
         shards.flush_databases()

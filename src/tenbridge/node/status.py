@@ -14,6 +14,7 @@ from tenbridge.node.builds.segments import IndexMaintenance
 from tenbridge.node.maintenance.erasure import ErasureService
 from tenbridge.node.maintenance.health import Impairment, NodeHealth
 from tenbridge.node.maintenance.placement_reports import PlacementReporter
+from tenbridge.node.state.model_relay import ModelRelay
 from tenbridge.node.state.shards import LocalShards, ShardReplica
 from tenbridge.node.state.versions import VersionSlots
 from tenbridge.operations.metrics import ProcessMonitor
@@ -56,6 +57,7 @@ class StatusService:
         monitor: ProcessMonitor,
         health: NodeHealth,
         reporter: PlacementReporter,
+        relay: ModelRelay,
     ) -> None:
         self._name = network.identity.name
         self._site = network.get_site(network.identity.site)
@@ -66,6 +68,7 @@ class StatusService:
         self._indexes = indexes
         self._health = health
         self._reporter = reporter
+        self._relay = relay
         self._erasure = erasure
         self._monitor = monitor
         self._gateways: dict[str, tuple[float, GatewayHeartbeat]] = {}
@@ -77,7 +80,9 @@ class StatusService:
 
     def _handle_heartbeat(self, call: IncomingCall, heartbeat: GatewayHeartbeat) -> None:
         self._gateways[call.caller.name] = (read_clock(), heartbeat)
-        call.reply(HeartbeatReply(self._shards.signed_record))
+        call.reply(
+            HeartbeatReply(self._shards.signed_record, self._relay.offer_models(heartbeat.loaded_digests))
+        )
 
     async def _get_site_progress(self, caller: Identity, request: ProgressRequest) -> SiteProgress:
         status = await self._get_site_status(caller, Empty())

@@ -1,12 +1,14 @@
 """Status of nodes and sites."""
 
+from typing import Annotated
+
 from msgspec import Struct
 
 from tenbridge.protocol.configuration import Configuration, ReplicaState
-from tenbridge.protocol.feature_levels import FIRST_LEVEL
+from tenbridge.protocol.feature_levels import FIRST_LEVEL, gate_field
 from tenbridge.protocol.method import Caller, Empty, Method
 from tenbridge.protocol.placement import PlacementReport, PlacementStatus
-from tenbridge.protocol.versions import Signed
+from tenbridge.protocol.versions import ModelChunk, ReadModelRequest, Signed
 
 
 class BuildProgress(Struct, frozen=True, kw_only=True):
@@ -141,7 +143,17 @@ class GatewayHeartbeat(Struct, frozen=True):
 
 
 class HeartbeatReply(Struct, frozen=True):
+    """`model_request` asks the gateway for weights that no other source has delivered to the node."""
+
     record: Signed | None
+    model_request: Annotated[ReadModelRequest | None, gate_field(2, is_ignorable=True)] = None
+
+
+class RelayedChunk(Struct, frozen=True):
+    since_level = 2
+
+    request: ReadModelRequest
+    chunk: ModelChunk
 
 
 GATEWAY_TIMEOUT_S = 5.0
@@ -150,3 +162,6 @@ GET_NODE_STATUS = Method("get_node_status", Empty, NodeStatus, Caller.OWN_NODE)
 GET_SITE_STATUS = Method("get_site_status", Empty, SiteStatus, Caller.OWN_GATEWAY)
 GET_SITE_PROGRESS = Method("get_site_progress", ProgressRequest, SiteProgress, Caller.COORDINATOR)
 SEND_GATEWAY_HEARTBEAT = Method("gateway_heartbeat", GatewayHeartbeat, HeartbeatReply, Caller.OWN_GATEWAY)
+RELAY_MODEL_CHUNK = Method(
+    "relay_model_chunk", RelayedChunk, HeartbeatReply, Caller.OWN_GATEWAY, bulk=True, since_level=2
+)

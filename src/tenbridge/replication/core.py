@@ -559,6 +559,10 @@ class ReplicaCore:
             or self._has_written_loss != self.recovery.has_lost_entries
         )
 
+    def is_write_hung(self, now: float) -> bool:
+        """Such a replica still answers heartbeats, so it does not count as silent."""
+        return now - self._write_start_time >= self._timing.demotion_timeout_s
+
     def take_write(self, now: float) -> LogWrite:
         """Return everything unwritten. Call `complete_write` after its fsync and before the next call."""
         self._written_term = self.term

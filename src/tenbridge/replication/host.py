@@ -22,6 +22,7 @@ from tenbridge.replication.messages import (
     Chunk,
     ChunkRequest,
     Message,
+    RecoveryRequest,
     SnapshotOffer,
     TokenRequest,
     answer_without_replica,
@@ -93,6 +94,8 @@ class ReplicationHost:
         # Encloses the calls of `send` that end a turn, so that they can be written without a further one.
         self.send_context: contextlib.AbstractContextManager[None] = contextlib.nullcontext()
         self.is_token_exchange_enabled: Callable[[], bool] = lambda: False
+        # Called with a recovering peer, before this node answers it for a group that it does not host.
+        self.on_missing_replica: Callable[[str], None] = lambda peer: None
         self._node_name = node_name
         # Those of the groups without a local replica.
         self._witness_tokens: dict[int, RestartTokens] = {}
@@ -182,6 +185,8 @@ class ReplicationHost:
             for peer, token_reply in self._witness_tokens[group].answer_request(sender, message):
                 self.send(peer, token_reply)
         elif (reply := answer_without_replica(message)) is not None:
+            if isinstance(message, RecoveryRequest):
+                self.on_missing_replica(sender)
             self.send(sender, reply)
 
     def suspend(self) -> None:

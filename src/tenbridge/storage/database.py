@@ -186,6 +186,11 @@ class DatabaseDirectory:
         self._generation = max((int(path.name) for path in self.list_generations()), default=0)
         self.has_quarantined_database = any(list_matching_paths(directory, _QUARANTINE_REGEX))
 
+    def sync_ancestors(self) -> None:
+        """RocksDB flushes only its own directory. Call it once that exists, before the log is compacted."""
+        for directory in self.current_path.parents[:3]:
+            sync_path(directory)
+
     @property
     def current_path(self) -> Path:
         return self._directory / str(self._generation)

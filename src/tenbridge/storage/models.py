@@ -11,6 +11,7 @@ import shutil
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Sequence
 from pathlib import Path
+from typing import Protocol
 
 from tenbridge.background_budget import TaskPacer
 from tenbridge.clock import read_clock
@@ -31,11 +32,20 @@ from tenbridge.files import (
 from tenbridge.limits import RESERVED_DISK_BYTES, TRANSFER_CHUNK_BYTES
 from tenbridge.protocol.method import Identity, Method
 from tenbridge.protocol.versions import READ_MEMBER_MODEL, ModelChunk, ReadModelRequest
-from tenbridge.transport.network import Network, Peer
+from tenbridge.transport.network import Network
 
 logger = logging.getLogger(__name__)
 
-ModelSource = tuple[Peer, Method[ReadModelRequest, ModelChunk]]
+
+class ModelHolder(Protocol):
+    name: str
+
+    async def call(
+        self, method: Method[ReadModelRequest, ModelChunk], request: ReadModelRequest, timeout_s: float
+    ) -> ModelChunk: ...
+
+
+ModelSource = tuple[ModelHolder, Method[ReadModelRequest, ModelChunk]]
 
 MAX_MODEL_BYTES = 4 * 1024**3
 CHUNK_TIMEOUT_S = 10.0

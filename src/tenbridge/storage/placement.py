@@ -18,11 +18,12 @@ _FILE_NAME = "placement.json"
 
 
 class Placement(msgspec.Struct, frozen=True):
-    """Release 0.2.0 neither writes nor reads `node`."""
+    """Release 0.2.0 knows only the first two fields. `has_moved` outlasts a lost `site-placements`."""
 
     site: str
     shard_count: int
     node: Annotated[str, gate_field(2, is_ignorable=True)] = ""
+    has_moved: Annotated[bool, gate_field(2, is_ignorable=True)] = False
 
     def __str__(self) -> str:
         owner = f" on node={self.node!r}" if self.node else ""
@@ -54,6 +55,7 @@ def list_stored_shards(data_directory: Path) -> set[int]:
     }
 
 
-def record_placement(data_directory: Path, site: SiteEntry, node_name: str) -> None:
-    if (placement := Placement(site.name, site.shard_count, node_name)) != read_placement(data_directory):
+def record_placement(data_directory: Path, site: SiteEntry, node_name: str, has_moved: bool = False) -> None:
+    placement = Placement(site.name, site.shard_count, node_name, has_moved)
+    if placement != read_placement(data_directory):
         write_atomically(data_directory / _FILE_NAME, msgspec.json.encode(placement))

@@ -7,25 +7,41 @@ import os
 import subprocess
 import sys
 import threading
+from contextlib import suppress
 from pathlib import Path
 
 from tenbridge.storage.database import open_database
 
 NICENESS = 10
 _DATABASE_ERROR_EXIT_CODE = 3
+_CANCELLATION_INTERVAL_S = 0.05
 
 _verification_lock = threading.Lock()
+_cancellation = threading.Event()
+
+
+def cancel_verifications() -> None:
+    """Make the running and all later verifications raise OSError. A stopping node joins their threads."""
+    _cancellation.set()
 
 
 def verify_database(directory: Path) -> None:
     """Raise RocksDB's error for `translate_errors`. Blocks, and verifies one database at a time."""
-    with _verification_lock:
-        command = [sys.executable, "-P", "-m", __name__, str(directory)]
-        result = subprocess.run(command, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, check=False)
-    if result.returncode == _DATABASE_ERROR_EXIT_CODE:
-        raise Exception(result.stdout.decode(errors="replace"))
-    if result.returncode:
-        raise OSError(f"the verification of directory={directory} ended with exit_code={result.returncode}")
+    command = [sys.executable, "-P", "-m", __name__, str(directory)]
+    with (
+        _verification_lock,
+        subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE) as process,
+    ):
+        output = None
+        while output is None:
+            if _cancellation.is_set():
+                process.kill()
+            with suppress(subprocess.TimeoutExpired):
+                output, _ = process.communicate(timeout=_CANCELLATION_INTERVAL_S)
+    if process.returncode == _DATABASE_ERROR_EXIT_CODE:
+        raise Exception(output.decode(errors="replace"))
+    if process.returncode:
+        raise OSError(f"the verification of directory={directory} ended with exit_code={process.returncode}")
 
 
 def _read_all_blocks(directory: Path) -> None:

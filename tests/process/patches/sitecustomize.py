@@ -225,6 +225,15 @@ def hold_scans():
         restarts.DRAIN_TIMEOUT_S = 120
 
 
+def keep_leftover_shards():
+    """No leader confirms the removal of a moved shard."""
+    import asyncio
+
+    from tenbridge.node.maintenance.hosting import ShardHosting
+
+    ShardHosting._delete_leftover_shards = lambda self: asyncio.sleep(0)
+
+
 def simulate_low_disk():
     """A directory that holds a file named `low-disk` reports one free megabyte."""
     read_disk_usage = shutil.disk_usage

@@ -9,6 +9,7 @@ from collections.abc import Collection
 from dataclasses import dataclass
 from itertools import compress
 from pathlib import Path
+from typing import Annotated
 
 import msgspec
 
@@ -31,6 +32,7 @@ from tenbridge.protocol.erasure import (
     ErasureScope,
     NodeReceipt,
 )
+from tenbridge.protocol.feature_levels import gate_field
 from tenbridge.protocol.method import Empty, Identity
 from tenbridge.service import TaskSet
 from tenbridge.transport.network import Network
@@ -56,12 +58,14 @@ class _ErasureState(msgspec.Struct):
 
     Every delete that was acknowledged before `covered_at` is erased. It defaults to `scheduled_at`.
     `partial_removal` applies to each available shard while another shard prevents a complete removal.
+    No pass covers the files of moved shards. While there are any, `leftover_covered_at` applies to them.
     """
 
     scheduled_at: float
     marks: dict[int, ErasureMark] = {}
     covered_at: float = 0.0
     partial_removal: ErasureScope | None = None
+    leftover_covered_at: Annotated[float, gate_field(2, is_ignorable=True)] = 0.0
 
     def __post_init__(self) -> None:
         self.covered_at = self.covered_at or self.scheduled_at
@@ -111,15 +115,22 @@ class ErasureService:
     @property
     def overdue_s(self) -> float:
         """The time by which the oldest delete that may be unerased has exceeded the deadline, or 0."""
-        return max(time.time() - self._state.covered_at - self._deadline_s, 0.0)
+        state = self._state
+        covered_at = state.leftover_covered_at if self._hosting.leftover_shards else state.covered_at
+        return max(time.time() - covered_at - self._deadline_s, 0.0)
 
     @property
     def problem(self) -> str | None:
         if not (overdue_s := self.overdue_s):
             return None
+        step = self._eraser.step
+        if shards := sorted(self._hosting.leftover_shards):
+            step = (
+                f"waiting until an open site's leaders confirm that the moved shards={shards} may be deleted"
+            )
         return (
             f"erasure is overdue by {overdue_s:.0f} s with erasure_deadline_s={self._deadline_s:g}; "
-            f"it is {self._eraser.step}"
+            f"it is {step}"
         )
 
     def _load_state(self, first_scheduled_at: float) -> _ErasureState:
@@ -130,6 +141,8 @@ class ErasureService:
         except ValueError as error:
             logger.warning("erasing everything again, because %s is corrupt: %s", self._path, error)
             state = _ErasureState(time.time() - self._interval_s)
+        covered_at = state.leftover_covered_at or state.covered_at
+        state.leftover_covered_at = covered_at if self._hosting.leftover_shards else 0.0
         # A shard that has moved away starts without a mark if it returns.
         state.marks = {shard: mark for shard, mark in state.marks.items() if shard in self._shards.replicas}
         # This precedes any copy from a peer, which could get the name of a lost database and pass its mark.
@@ -220,7 +233,10 @@ class ErasureService:
             marks, replicas = await self._eraser.run_pass(self._state.marks, self._wait_for_watches)
             scheduled_at = started_at if is_scheduled else self._state.scheduled_at
             if is_covered:
-                state = _ErasureState(scheduled_at, marks, covered_at=started_at)
+                leftover_covered_at = (
+                    self._state.leftover_covered_at if self._hosting.leftover_shards else 0.0
+                )
+                state = _ErasureState(scheduled_at, marks, started_at, None, leftover_covered_at)
             else:
                 state = msgspec.structs.replace(
                     self._state, scheduled_at=scheduled_at, marks=marks, partial_removal=partial_removal

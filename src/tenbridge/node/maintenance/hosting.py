@@ -63,6 +63,7 @@ class ShardHosting:
         network.register_callback(
             ANNOUNCE_PLACEMENT, lambda _, placement: follower.learn_placement(placement)
         )
+        shards.host.on_missing_replica = self._announce_placement
         network.register(CONFIRM_REMOVAL, self._confirm_removal)
         for function, name in (
             (self._update_members, "update the members of shards"),
@@ -95,6 +96,11 @@ class ShardHosting:
                     placement.revision, placement if is_own_site else placement.describe_to_members()
                 )
             )
+
+    def _announce_placement(self, name: str) -> None:
+        """With an outdated placement, the peer would count this node as a lost disk, and omit the voters."""
+        if self._site.placement.revision and (peer := self._site.find_peer(name)):
+            peer.notify(ANNOUNCE_PLACEMENT, self._site.placement)
 
     async def _update_members(self) -> None:
         for replica in self._shards.replicas.values():

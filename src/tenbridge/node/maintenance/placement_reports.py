@@ -3,6 +3,8 @@
 import asyncio
 from collections.abc import Callable, Mapping
 
+from tenbridge.clock import read_clock
+from tenbridge.errors import UnavailableError
 from tenbridge.node.maintenance.erasure import ErasureService
 from tenbridge.node.maintenance.hosting import ShardHosting
 from tenbridge.node.search.readiness import has_term_backlog
@@ -10,10 +12,11 @@ from tenbridge.node.state.rollout import SiteControl
 from tenbridge.node.state.shards import LocalShards, ShardReplica
 from tenbridge.node.state.versions import VersionSlots
 from tenbridge.placement.planning import list_settled_voters
+from tenbridge.protocol.method import Empty
 from tenbridge.protocol.placement import READ_PLACEMENT_REPORT, MoveStage, PlacementReport, ReplicaReport
 from tenbridge.protocol.versions import ModelReference
 from tenbridge.service import TaskSet
-from tenbridge.transport.network import Network
+from tenbridge.transport.network import IncomingCall, Network
 
 # A fraction of 0 would read as that of release 0.2.0, which reports no progress of a build.
 MIN_REPORTED_FRACTION = 1e-9
@@ -41,7 +44,13 @@ class PlacementReporter:
         self._erasure = erasure
         self._tasks = tasks
         self._archive_copy: asyncio.Task[None] | None = None
-        network.register_callback(READ_PLACEMENT_REPORT, lambda call, _: call.reply(self.create_report()))
+        network.register_callback(READ_PLACEMENT_REPORT, self._send_report)
+
+    def _send_report(self, call: IncomingCall, request: Empty) -> None:
+        """The planner counts a node without a report as silent, so a spare takes over from a hung disk."""
+        if any(replica.log.core.is_write_hung(read_clock()) for replica in self._shards.replicas.values()):
+            raise UnavailableError(f"the disk of {self._name} does not complete a write")
+        call.reply(self.create_report())
 
     def create_report(self) -> PlacementReport:
         """A voter does not wait for the node's learners, so the nodes that gain shards copy concurrently."""

@@ -9,6 +9,7 @@ from pathlib import Path
 from tenbridge.background_budget import MIN_BYTES_PER_S, BackgroundBudget
 from tenbridge.config import Consortium
 from tenbridge.errors import NotFoundError
+from tenbridge.node.state.model_relay import ModelRelay
 from tenbridge.protocol.method import Empty, Identity
 from tenbridge.protocol.site import FETCH_MODEL
 from tenbridge.protocol.versions import (
@@ -55,6 +56,7 @@ class NodeModels:
         self._gateway_pacer = budget.create_pacer(timeout_s, MIN_BYTES_PER_S) if budget else None
         pacer = budget.create_pacer(timeout_s, MIN_BYTES_PER_S) if budget else None
         self.store = ModelStore(directory, pacer)
+        self.relay = ModelRelay(network)
         self._site = network.get_site(network.identity.site)
         self._coordinator_sources: list[ModelSource] = [
             (network.get_peer(entry.name), READ_COORDINATOR_MODEL) for entry in consortium.coordinators
@@ -74,7 +76,7 @@ class NodeModels:
         random.shuffle(sources)
         sources += self._coordinator_sources
         if sha256 in self.record_digests:
-            sources += select_member_sources(self._network)
+            sources += [*select_member_sources(self._network), (self.relay, READ_MODEL)]
         path = await self.store.fetch(sha256, sources, max_age_s)
         os.utime(path)
         return path

@@ -48,7 +48,7 @@ def check_placement(data_directory: Path, site: SiteEntry, node_name: str) -> No
     stored, expected = read_placement(data_directory), Placement(site.name, site.shard_count)
     file = open_placement_file(data_directory)
     if stored and stored.node:
-        if site.placement_revision or file.path.exists():
+        if site.placement_revision or stored.has_moved or file.path.exists():
             # The node deletes the shards that have moved, once their leaders confirm that.
             hosted_shards |= stored_shards
     elif saved := (file.value or {}).get(site.name):
@@ -57,7 +57,7 @@ def check_placement(data_directory: Path, site: SiteEntry, node_name: str) -> No
     if stored is None:
         is_same = all(_fits_shard_count(data_directory, shard, site.shard_count) for shard in stored_shards)
     else:
-        is_own = stored in (expected, Placement(site.name, site.shard_count, node_name))
+        is_own = stored in (expected, Placement(site.name, site.shard_count, node_name, stored.has_moved))
         is_same = is_own or not list_stored_shards(data_directory)
     if not (is_same and stored_shards <= hosted_shards):
         raise ConfigurationError(
@@ -126,8 +126,9 @@ class PlacementRecorder:
         self._site = site
         self._entry = site.entry
         self._node_name = node_name
-        if read_placement(data_directory) or not list_stored_shards(data_directory):
-            record_placement(data_directory, self._entry, node_name)
+        if (stored := read_placement(data_directory)) or not list_stored_shards(data_directory):
+            has_moved = bool(site.placement.revision or (stored and stored.has_moved))
+            record_placement(data_directory, self._entry, node_name, has_moved)
         self._is_recorded = read_placement(data_directory) is not None
         tasks.run_periodically(
             self._confirm_placement,

@@ -232,9 +232,11 @@ def _open_state(data_directory: Path, shard: int, *, is_replicated: bool) -> Sha
     if not is_replicated and any(path.glob("*.sst")):
         # Opening for writing deletes the table files that a damaged MANIFEST omits, and no peer has them.
         verify_only_replica(get_group_directory(data_directory / "log", shard), read_applied_index(path))
-    return ShardState(
+    state = ShardState(
         directory, is_replicated=is_replicated, holds_policy=shard == 0, match_metadata=match_metadata
     )
+    state.directory.sync_ancestors()
+    return state
 
 
 class LocalShards:
