@@ -179,6 +179,7 @@ One file per bug, with its cause, fix and test.
 - [Text that a file's viewer hides was shared](hidden-content-is-shared.md)
 - [Documents that a share filter hides trained the shared model](hidden-documents-train-the-model.md)
 - [A hung disk at a gateway or the leading coordinator stopped new versions](hung-disk-blocks-versions.md)
+- [No spare replaced a node whose disk hung](hung-disk-is-not-replaced.md)
 - [One node's hung disk failed every round](hung-trainer-disk.md)
 - [Hybrid ranking missed its recall target](hybrid-recall.md)
 - [Corrections and deletes missed another spelling of an id](id-spelling.md)
@@ -214,6 +215,7 @@ One file per bug, with its cause, fix and test.
 - [A leading coordinator that could not reach one bank blocked every cutover](leader-cut-off-from-one-site.md)
 - [A shard leader without the building weights blocked the cutover under writes](leader-without-building-weights.md)
 - [A leader without the active weights refused all puts](leader-without-weights.md)
+- [The files of a moved shard raised no erasure alert](leftover-shards-raise-no-alert.md)
 - [Legacy chunks outlived a write of their row](legacy-chunks-outlive-their-row.md)
 - [A restore skipped a case that had been deleted before the backup](legacy-loss-mark-blocks-restore.md)
 - [ONNX Runtime sent telemetry from hosts with case files](libraries-send-telemetry.md)
@@ -228,6 +230,7 @@ One file per bug, with its cause, fix and test.
 - [A shard that started a generation did not always close its site](loss-hidden-by-older-record.md)
 - [The loss mark outlasts the catch-up](loss-mark-outlasts-catch-up.md)
 - [A lost audit file was not reported](lost-audit-file-is-not-reported.md)
+- [A former spare did not start without `site-placements`](lost-placement-file-stops-node.md)
 - [Losing shard 0 reset the policy](lost-policy.md)
 - [A shard that was lost together with shard 0 counted as new](lost-shard-is-taken-for-new.md)
 - [Lost retired weights blocked every takeover, and every joining bank](lost-weights-block-recovery.md)
@@ -265,6 +268,7 @@ One file per bug, with its cause, fix and test.
 - [An opt-out and a short pause discarded a round's weights](opt-out-in-evaluate-discards-weights.md)
 - [An order conflict left a row with a padded id shared](order-conflict-misses-padded-id.md)
 - [An outdated `ca.pem` restores a removed authority](outdated-ca-file-restores-authority.md)
+- [An emptied node with an outdated placement closed its site](outdated-placement-starts-generation.md)
 - [Commands crashed outside a UTF-8 locale](output-encoding-traceback.md)
 - [`backup plan --output` overwrote the backup that it had read](output-path-overwrites-any-file.md)
 - [Starting a gateway while its predecessor drained forked the audit chain](overlapping-start-forks-audit-chain.md)
@@ -275,6 +279,7 @@ One file per bug, with its cause, fix and test.
 - [A write handled all training pairs of its documents in one step](pairs-stall-replicas.md)
 - [An interrupted restore left a shard in its earlier state](partial-install.md)
 - [A piped text file replaced the one before it](piped-file-replaces-earlier-file.md)
+- [A resize's restarts failed searches, and its copies delayed a round](planned-restart-fails-searches.md)
 - [A flag in a similar column was ignored](private-flag-in-metadata.md)
 - [A renamed private file, or a private row with a new id, was shared](private-text-is-shared-under-a-new-id.md)
 - [Build progress gave every member each bank's exact document count](progress-reveals-document-count.md)
@@ -326,7 +331,9 @@ One file per bug, with its cause, fix and test.
 - [Listing access requests sent the analyst's name to every member](request-list-sends-user-name.md)
 - [A restored and reopened site kept refusing all banks](reset-policy-replaces-backup-policy.md)
 - [The first resize estimated its end in 5,049 hours](resize-estimate-counts-from-epoch.md)
+- [A resize could remove every live node that other banks know](resize-keeps-only-dead-listed-node.md)
 - [A respelled case shared a private numbered row](respelled-case-shares-private-row.md)
+- [A stopping node waited for the verification of a snapshot](restart-waits-for-verification.md)
 - [Node restarts failed searches while the bank's gateways were down](restarts-without-gateway-fail-searches.md)
 - [A restore from nothing accepted another consortium's backup](restore-accepts-other-signing-key.md)
 - [A restore deletes a document that both the site and the backup hold](restore-deletes-document-that-backup-holds.md)
@@ -347,6 +354,7 @@ One file per bug, with its cause, fix and test.
 - [A restore with a waiting version stops training and rollouts](restore-with-waiting-version-stops-training.md)
 - [A case deletion with a restored key gets 200 and deletes nothing](restored-key-drops-case-deletion.md)
 - [A retry under a restored key kept the row's legacy chunks](restored-key-skips-legacy-chunks.md)
+- [Updates of upgraded or restored rows need shard 0 (open)](restored-rows-need-shard-0.md)
 - [`--resume` skipped or rejected rows that the site lacked](resume-trusts-checkpoint.md)
 - [A request of an interrupted load undid a later delete](resumed-load-revives-deleted-row.md)
 - [Restores lost the weights of retired versions](retired-weights-lost.md)
@@ -387,6 +395,7 @@ One file per bug, with its cause, fix and test.
 - [A second upgrade discarded an intact SQLite registry](second-upgrade-discards-registry.md)
 - [A test of segment sharing depended on the previous test's searches](segment-test-depends-on-earlier-searches.md)
 - [A paused or cut-off gateway sent term hashes after `send_terms` was turned off](send-terms-copy-never-expires.md)
+- [A new shard's directories were not flushed](shard-directories-not-synced.md)
 - [A shard that was lost during the upgrade did not close the site](shard-loss-at-upgrade.md)
 - [A short amount exceeded the read limit](short-amount-exceeds-read-limit.md)
 - [A term of up to three digits exceeded the read limit](short-number-exceeds-read-limit.md)
@@ -397,6 +406,7 @@ One file per bug, with its cause, fix and test.
 - [Names with common words failed a search, and gave false watch events](similar-names-exceed-step-limit.md)
 - [The simulation revealed every cut log](simulation-always-reveals-cut-logs.md)
 - [`--filter site=` widened `--only-site`, and three smaller faults](site-filter-widens-only-site.md)
+- [A site whose nodes all restart is missing until a gateway runs (open)](site-without-gateway-stays-unverified.md)
 - [After a lost registry, a version that was never active was `retired`](skipped-version-becomes-retired.md)
 - [One slow audit disk failed searches and stalled writes](slow-audit-disk-fails-searches.md)
 - [A slow follower stalls its shards when another node stops (open)](slow-follower-stalls-failover.md)

@@ -22,5 +22,7 @@ compares whole histories; the comparison by entry id runs only on real processes
 acknowledged writes, so no automatic choice is safe. Emptying the third node keeps the writes from before the late mount.
 `test_either_choice_after_late_mounts_loses_an_acknowledged_entry` tries both choices in the simulator. A third node without a client's write in
 the new generation could empty its replica by itself. That was not built: only its log shows this, and only until its compaction after 5 to 10 minutes.
+The shard's state could show it for documents, because a closed shard refuses them. But shard 0 accepts revocations, policy changes and manifests while the site is closed, as the recovery requires.
+Emptying it would lose those, and the site serves nothing without shard 0. So that rule would not end the outage in a site of three nodes, which all host it.
 
 **Tests.** `tests/backup/test_late_mounts.py`, and an expected failure in `tests/known_issues/test_shard_losses.py`.
