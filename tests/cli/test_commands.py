@@ -213,6 +213,13 @@ def test_list_for_input_that_was_not_searched_as_meant_fails(cluster, directory,
     assert expected_text in run_command(*command, expected_exit_code=int(bool(expected_text))).stderr
 
 
+def test_batch_with_only_stop_words_fails(cluster, directory):
+    cluster.wait_until_healthy()
+    options = ("--only-site", "site-00", "--timeout-ms", 10_000, *directory)
+    result = run_command("search-batch", "-", *options, stdin="An Do", expected_exit_code=1)
+    assert "no_scored_words" in result.stderr
+
+
 def test_batch_without_a_query_fails(directory):
     assert "has no query" in run_command("search-batch", "-", *directory, expected_exit_code=1).stderr
 

@@ -149,9 +149,6 @@ def test_cancellation_passes_a_gateway_that_does_not_support_it(start_server, cr
     assert upgraded.cancelled_keys == [get_key(former.requests[0])]
 
 
-@pytest.mark.xfail(
-    reason="feedback, watches and decisions have no cancellation", raises=AssertionError, strict=True
-)
 def test_failed_feedback_is_cancelled(start_server, create_client):
     server = start_server(TIMEOUT)
     with pytest.raises(UnavailableError):

@@ -4,7 +4,6 @@ import pytest
 from playwright.sync_api import expect
 
 from tests.console.support import click_button, submit_query
-from tests.known_issues.support import KnownIssueError, detect_known_issue
 from tests.support import wait_until
 
 OWNER, REQUESTER = "site-01", "site-00"
@@ -261,7 +260,6 @@ def test_reading_shows_its_progress_and_a_withdrawal(cluster, open_console, requ
     expect(page.get_by_role("listitem").first).to_contain_text("The content is no longer released.")
 
 
-@pytest.mark.xfail(reason="the list of requests lacks one in flight", raises=KnownIssueError, strict=True)
 def test_edit_before_the_first_request_arrives_makes_no_second_request(cluster, open_console):
     loader, requests = cluster.create_client(OWNER, "loader"), []
     loader.put_document("delayed", "delayed manatee")
@@ -275,5 +273,38 @@ def test_edit_before_the_first_request_arrives_makes_no_second_request(cluster, 
     assert page.request.fetch(requests[0]).status in (200, 201, 409)
     pending_requests = cluster.create_client(REQUESTER).list_access_requests(state="pending").requests
     loader.delete_document("delayed")
-    with detect_known_issue():
-        assert [each.document_id for each in pending_requests].count("delayed") == 1
+    assert [each.document_id for each in pending_requests].count("delayed") == 1
+
+
+def test_two_tabs_send_one_request_and_another_after_a_denial(cluster, open_console):
+    def list_states():
+        requests = cluster.create_client(REQUESTER).list_access_requests().requests
+        return {each.request_id: each.state for each in requests if each.document_id == "tabs"}
+
+    cluster.create_client(OWNER, "loader").put_document("tabs", "tabbed narwhal")
+    pages = [open_console(REQUESTER, "analyst") for _ in range(3)]
+    for index, page in enumerate(pages):
+        submit_query(page, '"tabbed narwhal"')
+        click_button(page, "Request access")
+        page.get_by_label("Justification").fill(f"reason {index}")
+    for page in pages[:2]:
+        click_button(page, "Send request")
+        expect(page.get_by_role("link", name="Access requested")).to_be_visible()
+    (first_id,) = list_states()
+    cluster.create_client(OWNER, "approver").decline_access_request(first_id)
+    click_button(pages[2], "Send request")
+    expect(pages[2].get_by_role("link", name="Access requested")).to_be_visible()
+    assert sorted(list_states().values()) == ["declined", "pending"]
+    cluster.create_client(OWNER, "loader").delete_document("tabs")
+
+
+def test_unanswered_approval_is_cancelled(cluster, open_console, request_id):
+    page, requests = open_console(OWNER, "approver"), []
+    page.route("**/approval", lambda route: (requests.append(route.request), route.abort()), times=1)
+    click_button(page, "Review")
+    page.get_by_label("An excerpt").check()
+    page.get_by_label("Excerpt to release").fill("funds left")
+    with page.expect_response("**/v1/cancellations") as cancellation:
+        click_button(page, "Approve and release")
+    assert cancellation.value.ok and page.request.fetch(requests[0]).status == 409
+    assert cluster.create_client(REQUESTER).get_access_request(request_id).state == "pending"

@@ -25,6 +25,8 @@ FORMULAS = [
     "a\t@SUM(1)",
     "a\n-1+cmd|'/c x'!A0",
     "a;+hyperlink(A1)",
+    "a;+LOG10(5)",
+    "a;+HYPERLINK (A1)",
     "a;-1&",
     "a;===SUM(1)",
 ]
@@ -92,6 +94,15 @@ def test_grouped_export_lists_a_case_once(cluster, open_console):
     submit_query(page, query)
     exported_ids = list_exported_ids(page)
     assert exported_ids == sorted(list_shown_ids(page)) and "z2" not in exported_ids
+
+
+def test_export_of_all_holders_ignores_the_grouping(cluster, open_console):
+    for document_id in ("y1", "y2"):
+        cluster.create_client("site-00", "loader").put_document(document_id, "to 55443322", {"case_id": "Y"})
+    page = open_console("site-00", "analyst")
+    page.get_by_label("Best hit of each case").check()
+    submit_query(page, "55443322")
+    assert list_exported_ids(page, "Export all holders") == ["y1", "y2"]
 
 
 def test_cells_keep_their_text(cluster, open_console):

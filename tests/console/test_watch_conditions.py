@@ -4,7 +4,6 @@ import pytest
 from playwright.sync_api import expect
 
 from tests.console.support import add_filter, click_button, submit_query
-from tests.known_issues.support import KnownIssueError, detect_known_issue
 from tests.support import wait_until
 
 WATCH_BUTTON, WATCH_LINK = "Watch for new matches", "Watching for new matches"
@@ -197,7 +196,6 @@ def test_watch_of_joined_names_is_not_called_current(cluster, open_console):
         analyst.delete_watch(watch.watch_id)
 
 
-@pytest.mark.xfail(reason="only the page looks for an equal watch", raises=KnownIssueError, strict=True)
 def test_two_tabs_create_one_watch(open_console, analyst):
     first_page, second_page = (open_console("site-00", "analyst") for _ in range(2))
     routes = []
@@ -213,5 +211,4 @@ def test_two_tabs_create_one_watch(open_console, analyst):
     routes[0].continue_()
     expect(first_page.get_by_role("link", name=WATCH_LINK)).to_be_visible()
     watches = analyst.list_watches()
-    with detect_known_issue():
-        assert len(watches) == 1
+    assert len(watches) == 1

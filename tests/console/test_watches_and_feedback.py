@@ -57,3 +57,16 @@ def test_analyst_marks_own_hits(cluster, open_console):
     buttons[0].click()
     expect(page.get_by_role("alert")).to_contain_text("Your feedback was not confirmed")
     expect(buttons[0]).to_have_attribute("aria-pressed", "false")
+
+
+def test_unanswered_feedback_is_cancelled_before_the_next(cluster, open_console):
+    cluster.create_client("site-00", "loader").put_document("smurfing", "smurfing deposits")
+    page, requests = open_console("site-00", "analyst"), []
+    submit_query(page, '"smurfing"')
+    page.route("**/v1/feedback", lambda route: (requests.append(route.request), route.abort()), times=1)
+    page.route("**/v1/cancellations", lambda route: route.abort(), times=1)
+    with page.expect_event("requestfailed", lambda request: request.url.endswith("cancellations")):
+        page.get_by_role("button", name="Relevant", exact=True).click()
+    (button := page.get_by_role("button", name="Not relevant")).click()
+    expect(button).to_have_attribute("aria-pressed", "true")
+    assert page.request.fetch(requests[0]).status == 409

@@ -35,7 +35,7 @@ GATEWAY_ROUTES = PUBLIC_ROUTES | {
     "POST /v1/file-ids": "loader",
     "POST /v1/file-documents": "loader",
     "GET /v1/private-count": "loader",
-    "POST /v1/cancellations": "loader admin",
+    "POST /v1/cancellations": "loader admin analyst approver",
     "POST /v1/document-reads": "loader",
     "POST /v1/training-pairs": "loader",
     "GET /v1/status": "analyst loader approver auditor admin",
@@ -125,6 +125,7 @@ NODE_METHODS = {
         get_search_counters get_site_status gateway_heartbeat adopt_record read_model
         adopt_sharing_rules
         read_policy describe_policy commit_admin_action read_tokens read_wall_time verify_site_id read_audit
+        cancel_command decide_unless_cancelled
         review_access_request decide_access_request list_access_requests ping_node forward_call
         probe_leader
         open_export read_export close_export import_entries erase_dead_rows find_padded_ids

@@ -19,6 +19,8 @@ def list_gaps(
     identifiers: Iterable[str] = (),
 ) -> list[str]:
     notices = list_doubtful_notices(response.notices, conditions)
+    # The hits need not contain the query's words.
+    notices += [each for each in response.notices if each.code == "no_scored_words"]
     numbers = [*identifiers, *filter(is_rounded_number, [query.strip()])]
     return [
         *(f"lack {missing.site} ({missing.reason})" for missing in response.missing_sites),

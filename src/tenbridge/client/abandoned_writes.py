@@ -8,7 +8,7 @@ from urllib.parse import unquote
 import msgspec
 
 from tenbridge.limits import MAX_CANCELLED_ITEMS
-from tenbridge.protocol.api import DOCUMENT_PATH_PREFIX, CancellationRequest, get_admin_method
+from tenbridge.protocol.api import DOCUMENT_PATH_PREFIX, CancellationRequest, find_write_kind
 from tenbridge.protocol.chunk_ids import get_parent_id, get_record_id
 
 # With more abandoned writes, any write must first cancel them all. This bounds their memory.
@@ -33,10 +33,16 @@ def create_cancellation(idempotency_key: str, path: str, body: bytes) -> Cancell
     return CancellationRequest(idempotency_key, path, hashlib.sha256(body).hexdigest(), len(body), item_count)
 
 
+def _get_subject(path: str) -> str | None:
+    return kind.subject if (kind := find_write_kind(path)) else None
+
+
 def _list_record_ids(path: str, body: bytes) -> set[str] | None:
     """Return the records that a write may change, or None if it may change any."""
-    if get_admin_method(path):
+    if (subject := _get_subject(path)) in ("site", "watches"):
         return None
+    if subject == "decisions":
+        return {path.rpartition("/")[0]}
     ids: list[str | None] = []
     if path.startswith(DOCUMENT_PATH_PREFIX):
         ids.append(unquote(path.removeprefix(DOCUMENT_PATH_PREFIX)))
@@ -82,9 +88,8 @@ class AbandonedWrites:
 
     def list_conflicting_writes(self, path: str, body: bytes) -> list[AbandonedWrite]:
         """Return those that could undo this write. A cancellation needs every shard, so the others wait."""
-        is_admin = bool(get_admin_method(path))
         writes = [
-            each for each in list(self._writes) if bool(get_admin_method(each.cancellation.path)) == is_admin
+            each for each in list(self._writes) if _get_subject(each.cancellation.path) == _get_subject(path)
         ]
         if not 0 < len(writes) <= MAX_ABANDONED_WRITES or (ids := _list_record_ids(path, body)) is None:
             return writes

@@ -17,11 +17,15 @@ Remark = Annotated[str, Meta(max_length=2_000)]
 
 
 class NewAccessRequest(RequestBody, frozen=True):
-    """`site` and `id` are those of a hit."""
+    """`site` and `id` are those of a hit.
+
+    A user's requests for one document with one `request_key` are the same, whatever their justifications.
+    """
 
     site: str
     id: str
     justification: Remark
+    request_key: Annotated[str, Meta(max_length=64)] | None = None
 
 
 class Approval(RequestBody, frozen=True):

@@ -94,6 +94,15 @@ class Decision(Struct, frozen=True):
     keeps_numbers: bool = False
 
 
+class CancellableDecision(Struct, frozen=True):
+    """`request_digest` is that of the HTTP request."""
+
+    since_level = 2
+
+    decision: Decision
+    request_digest: bytes
+
+
 _FOREIGN, _OWN = Caller.FOREIGN_GATEWAY, Caller.OWN_GATEWAY | Caller.OWN_NODE
 
 # A `bytes` reply is an `AccessRequest` or `AccessReview` in JSON: MessagePack cannot hold every number that
@@ -111,5 +120,8 @@ ADD_ACCESS_REQUEST = Method("add_access_request", AccessRequest, AccessRequest, 
 READ_ACCESS_REQUEST = Method("read_access_request", str, bytes, Caller.OWN_NODE)
 REVIEW_ACCESS_REQUEST = Method("review_access_request", str, bytes, Caller.OWN_GATEWAY)
 DECIDE_ACCESS_REQUEST = Method("decide_access_request", Decision, bytes, Caller.OWN_GATEWAY)
+DECIDE_UNLESS_CANCELLED = Method(
+    "decide_unless_cancelled", CancellableDecision, bytes, Caller.OWN_GATEWAY, since_level=2
+)
 LIST_ACCESS_REQUESTS = Method("list_access_requests", ShardPageQuery, ShardPage, _OWN)
 LIST_REQUESTERS = Method("list_requesters", RequesterQuery, set[str], Caller.OWN_NODE)

@@ -4,7 +4,7 @@ Requests refuse unknown fields. Responses ignore them, so that an older client w
 """
 
 import re
-from typing import Annotated, Any, Literal
+from typing import Annotated, Any, Literal, NamedTuple
 
 from msgspec import Meta, Struct, field
 from msgspec.structs import force_setattr
@@ -30,8 +30,8 @@ MissingReason = Literal[
 Ranking = Literal["hybrid", "dense"]
 NameMatchKind = Literal["exact", "variant", "fuzzy"]
 Chunks = Annotated[list[str], Meta(min_length=1, max_length=MAX_RECORD_CHUNKS)]
-_ADMIN_METHODS = {"/v1/policy": "PATCH", "/v1/tokens": "POST", "/v1/nodes": "PUT"}
 DOCUMENT_PATH_PREFIX = "/v1/documents/"
+WATCHES_PATH = "/v1/watches"
 CANCELLABLE_PATHS = ("/v1/documents", "/v1/training-pairs", "/v1/deletions")
 # What a search without `ranking` uses, unless the model version or the policy prevents it.
 DEFAULT_RANKING: Ranking = "hybrid"
@@ -334,13 +334,38 @@ class CaseDocumentsResponse(Struct, frozen=True):
     cursor: list[int | None] | None
 
 
+class WriteKind(NamedTuple):
+    """Writes to one `subject` can undo each other. `roles` may send a write with `methods`, and cancel it."""
+
+    subject: Literal["documents", "site", "feedback", "watches", "decisions"]
+    methods: tuple[str, ...]
+    roles: tuple[str, ...]
+
+
+def find_write_kind(path: str) -> WriteKind | None:
+    """Return None unless a write to `path` can be cancelled."""
+    return next((kind for pattern, kind in _WRITE_KINDS if pattern.fullmatch(path)), None)
+
+
 def is_cancellable_path(path: str) -> bool:
-    return path in CANCELLABLE_PATHS or path.startswith(DOCUMENT_PATH_PREFIX) or bool(get_admin_method(path))
+    return find_write_kind(path) is not None
 
 
-def get_admin_method(path: str) -> str | None:
-    """Return the method that changes the site's policy, tokens or nodes at `path`."""
-    return "DELETE" if path.startswith("/v1/tokens/") else _ADMIN_METHODS.get(path)
+_WRITE_KINDS = [
+    (re.compile(pattern, re.DOTALL), kind)
+    for pattern, kind in {
+        "|".join(CANCELLABLE_PATHS): WriteKind("documents", ("POST",), ("loader",)),
+        f"{DOCUMENT_PATH_PREFIX}.*": WriteKind("documents", ("PUT", "DELETE"), ("loader",)),
+        "/v1/policy": WriteKind("site", ("PATCH",), ("admin",)),
+        "/v1/tokens": WriteKind("site", ("POST",), ("admin",)),
+        "/v1/tokens/.*": WriteKind("site", ("DELETE",), ("admin",)),
+        "/v1/nodes": WriteKind("site", ("PUT",), ("admin",)),
+        "/v1/feedback": WriteKind("feedback", ("POST",), ("analyst",)),
+        WATCHES_PATH: WriteKind("watches", ("POST",), ("analyst",)),
+        f"{WATCHES_PATH}/.*": WriteKind("watches", ("DELETE",), ("analyst", "admin")),
+        "/v1/access-inbox/[^/]*/(approval|denial)": WriteKind("decisions", ("POST",), ("approver",)),
+    }.items()
+]
 
 
 class CancellationRequest(RequestBody, frozen=True):
@@ -357,8 +382,8 @@ class CancellationRequest(RequestBody, frozen=True):
 
     def __post_init__(self) -> None:
         if not is_cancellable_path(self.path):
-            paths = ", ".join([*CANCELLABLE_PATHS, *_ADMIN_METHODS])
-            raise ValueError(f"path must be one of {paths}, or name a document or a token")
+            patterns = ", ".join(pattern.pattern for pattern, _ in _WRITE_KINDS)
+            raise ValueError(f"path must match one of {patterns}")
 
 
 class CancellationResponse(Struct, frozen=True):

@@ -6,6 +6,7 @@ from typing import Annotated
 from msgspec import Struct
 
 from tenbridge.protocol.feature_levels import gate_field
+from tenbridge.protocol.method import Caller, Empty, Method
 
 KEY_BYTES = 16
 # No chunk of ids in the same request has these numbers, so their idempotency keys differ.
@@ -30,6 +31,19 @@ class WriteOrigin(Struct, frozen=True):
 
 
 OptionalOrigin = Annotated[WriteOrigin | None, gate_field(2, is_ignorable=True)]
+
+
+class CommandCancellation(Struct, frozen=True):
+    """For a watch's creation, `request_digest` is the watch's id."""
+
+    since_level = 2
+
+    shard: int
+    request_digest: bytes
+
+
+# For the commands without an idempotency key of their own: those of watches, and decisions on access.
+CANCEL_COMMAND = Method("cancel_command", CommandCancellation, Empty, Caller.OWN_GATEWAY, since_level=2)
 
 
 def derive_key(request_digest: bytes, shard: int, chunk_number: int) -> bytes:

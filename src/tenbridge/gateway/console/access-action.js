@@ -36,9 +36,10 @@ export function createAccessActions() {
       // Another row or tab may have requested the document since the states were read.
       requestsBySite.delete(hit.site);
       const state = await findState(hit);
+      const earlierRequests = ((await requestsBySite.get(hit.site)) ?? []).filter((each) => each.document_id === hit.id);
       button.disabled = false;
       if (isOpen(state)) onRequested(state);
-      else if (element.isConnected) openRequestDialog(hit, onRequested);
+      else if (element.isConnected) openRequestDialog(hit, earlierRequests.length, onRequested);
     });
     return button;
   }
@@ -64,28 +65,23 @@ async function listRequests(site) {
   }
 }
 
-function openRequestDialog(hit, onRequested) {
+/** The user's requests for a document are numbered, so that another tab or an edited text names the same one. */
+function openRequestDialog(hit, number, onRequested) {
   const justification = createElement("textarea", { required: true, rows: 4, maxlength: 2000 });
-  // One key for the dialog: sending again after a timeout does not create a second request.
-  const headers = { "Idempotency-Key": crypto.randomUUID() };
-  // The key covers the text, so an edited text would be a second request if one of these has arrived.
-  const unconfirmedTexts = new Set();
+  const sentTexts = new Set();
   openDialog("Request access", (close) => {
     async function sendRequest() {
-      const text = justification.value;
-      const isEdited = [...unconfirmedTexts].some((each) => each !== text);
-      const earlierState = isEdited && getState(await listRequests(hit.site), hit);
-      if (isOpen(earlierState)) {
-        close();
-        return onRequested(earlierState, " with your earlier justification");
-      }
-      try {
-        const request = await callApi("v1/access-requests", { body: { site: hit.site, id: hit.id, justification: text }, headers });
-        close();
-        onRequested(request.state);
-      } catch (error) {
-        if (!(error.problem?.status < 500)) unconfirmedTexts.add(text);
-        throw error;
+      const [text, isRetry] = [justification.value, sentTexts.has(justification.value)];
+      sentTexts.add(text);
+      for (;;) {
+        const body = { site: hit.site, id: hit.id, justification: text, request_key: `console-${number}` };
+        const request = await callApi("v1/access-requests", { body });
+        // A closed request is an earlier one that the list lacked, unless it is the answer to a retry.
+        if (isOpen(request.state) || (isRetry && request.justification === text)) {
+          close();
+          return onRequested(request.state, request.justification !== text && " with your earlier justification");
+        }
+        number++;
       }
     }
     return createForm(

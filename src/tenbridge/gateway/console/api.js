@@ -19,6 +19,7 @@ const RESPONSE_MEMBERS = [
   [/^GET v1\/watch-events\?/, ["events", "next_cursor"]],
   [/^GET v1\/document(s\/|\?)/, ["id", "text"]],
   [/^POST v1\/feedback$/, ["id", "relevant"]],
+  [/^POST v1\/cancellations$/, ["cancelled_key"]],
 ];
 const PROBLEM_MEMBERS = ["type", "title", "status", "code", "detail"];
 

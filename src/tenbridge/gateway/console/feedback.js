@@ -1,13 +1,13 @@
 // The buttons that mark a hit of the own bank as relevant or not.
 
-import { callApi } from "./api.js";
 import { createElement, createForm, createText } from "./dom.js";
+import { postCancellableWrite } from "./writes.js";
 
 export function createFeedbackControl(query, hit) {
   const createChoice = (label, value) => createElement("button", { value, "aria-pressed": "false" }, label);
   const buttons = [createChoice("Relevant", "true"), createChoice("Not relevant", "false")];
   async function sendFeedback(submitter) {
-    await callApi("v1/feedback", { body: { query, id: hit.id, relevant: submitter.value === "true" } });
+    await postCancellableWrite(`feedback ${hit.id}`, "v1/feedback", { query, id: hit.id, relevant: submitter.value === "true" });
     for (const button of buttons) {
       button.setAttribute("aria-pressed", String(button === submitter));
       button.classList.toggle("primary", button === submitter);

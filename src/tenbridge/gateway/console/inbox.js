@@ -13,6 +13,7 @@ import {
   openDialog,
 } from "./dom.js";
 import { createDocumentText, createReleasedContent, createRequestList } from "./request-list.js";
+import { postCancellableWrite } from "./writes.js";
 
 const PATH = "v1/access-inbox";
 
@@ -100,13 +101,13 @@ function openReview(review, reload, confirm, notice = null, noteText = "") {
 /** Loading a document again gives it a new revision. The approval applies to that if its content is the reviewed one. */
 async function postDecision(path, decision, body, reviewed) {
   try {
-    return await callApi(`${path}/${decision}`, { body });
+    return await postCancellableWrite(path, `${path}/${decision}`, body);
   } catch (error) {
     if (decision !== "approval" || error.problem.status !== 409 || error.problem.state) throw error;
     const { document: current } = await callApi(path);
     const formatContent = ({ text, metadata }) => formatCanonicalJson([text, metadata]);
     if (!current || formatContent(current) !== formatContent(reviewed)) throw error;
-    return callApi(`${path}/${decision}`, { body: { ...body, revision: current.revision } });
+    return postCancellableWrite(path, `${path}/${decision}`, { ...body, revision: current.revision });
   }
 }
 

@@ -72,20 +72,20 @@ export function createPagingControls({ request, response, isHolderList = false }
   }
 
   /** Continues the whole search after the pages `all`, or starts it. It goes on while another page is shown. */
-  async function exportAll(fetchNextPage, all = null) {
+  async function exportAll(fetchNextPage, all = null, fullRequest = search.request) {
     for (let k = MAX_PAGE_SIZE; !all || all.next_cursor; ) {
       const count = all ? Math.max(all.hits.length, all.identifier_hits?.length ?? 0) : 0;
       setChildren(status, createText("p.muted", `Exporting: ${formatCount(count, "hit")} so far…`));
-      const page = await fetchNextPage({ ...search.request, k, cursor: all?.next_cursor, timeout_ms: EXPORT_TIMEOUT_MS });
+      const page = await fetchNextPage({ ...fullRequest, k, cursor: all?.next_cursor, timeout_ms: EXPORT_TIMEOUT_MS });
       if (!search.isCurrent()) return;
       [all, k] = [all ? joinPages(all, page) : page, page.k];
     }
-    exportHits(all);
+    exportHits(all, fullRequest);
   }
 
-  function exportHits(pages) {
+  function exportHits(pages, exportedRequest = request) {
     const missingSites = listUnsearchedSites(pages);
-    const exported = { ...pages, ...selectHits(pages, request), notices: [...search.inputNotices, ...(pages.notices ?? [])] };
+    const exported = { ...pages, ...selectHits(pages, exportedRequest), notices: [...search.inputNotices, ...(pages.notices ?? [])] };
     const count = downloadCsv(exported, missingSites.length ? "hits-incomplete.csv" : "hits.csv");
     const title = `Exported ${formatCount(count, "hit")}`;
     setChildren(
@@ -101,7 +101,9 @@ export function createPagingControls({ request, response, isHolderList = false }
   const moreButton = createAction("Show more", showMore);
   const exportButton = createAction("Export shown hits", () => exportHits(response));
   const exportAllButton = createAction("Export all hits", () => exportAll(fetchPage, response));
-  const exportHoldersButton = createAction("Export all holders", () => exportAll(fetchHolderPage));
+  const exportHoldersButton = createAction("Export all holders", () =>
+    exportAll(fetchHolderPage, null, { ...search.request, group_by: undefined }),
+  );
 
   function updateControls() {
     const hasMore = Boolean(response.next_cursor);

@@ -6,6 +6,7 @@ import { describeFilter } from "./filters.js";
 
 const WATCHED_FIELDS = ["query", "terms", "names", "identifiers", "exclude_terms", "filter", "purpose"];
 const MIN_IDENTIFIER_DIGITS = 4;
+const MAX_SHARED_KEYS = 32;
 
 const canHoldIdentifier = (query = "") => (query.match(/\p{Nd}/gu) ?? []).length >= MIN_IDENTIFIER_DIGITS;
 const getAlphanumerics = (text) => text.replace(/[^\p{L}\p{N}]/gu, "");
@@ -40,17 +41,19 @@ async function findWatch(search) {
 
 /** Return a function that returns the user's watch of `search`, and creates it if there is none. */
 export function createWatchSaver(search) {
-  // Sending the same key again after a timeout does not create a second watch.
-  let key = crypto.randomUUID();
   async function saveWatch() {
     const body = { search: selectWatchedFields(search) };
-    try {
-      return (await findWatch(search)) ?? (await callApi("v1/watches", { body, headers: { "Idempotency-Key": key } }));
-    } catch (error) {
-      if (error.problem?.status !== 409) throw error;
-      // The watch of that key was deleted.
-      key = crypto.randomUUID();
-      return callApi("v1/watches", { body, headers: { "Idempotency-Key": key } });
+    const existingWatch = await findWatch(search);
+    if (existingWatch) return existingWatch;
+    // A key and a body name one watch, so another tab or a retry, which tries the same keys, creates no second one.
+    for (let number = 0; ; number++) {
+      const key = number < MAX_SHARED_KEYS ? `console-${number}` : crypto.randomUUID();
+      try {
+        return await callApi("v1/watches", { body, headers: { "Idempotency-Key": key } });
+      } catch (error) {
+        // The watch of that key was deleted.
+        if (error.problem?.status !== 409 || number >= MAX_SHARED_KEYS) throw error;
+      }
     }
   }
   return saveWatch;

@@ -1,6 +1,7 @@
 """The routes by which an analyst asks for a foreign document, and its owner's approver decides."""
 
 import asyncio
+import hashlib
 import reprlib
 import time
 from collections import Counter
@@ -15,7 +16,13 @@ from aiohttp import web
 from tenbridge.audit.completion import run_to_completion
 from tenbridge.audit.log import AuditRecorder
 from tenbridge.clock import read_clock
-from tenbridge.errors import InvalidRequestError, PermissionDeniedError, TenbridgeError, UnavailableError
+from tenbridge.errors import (
+    InvalidRequestError,
+    PermissionDeniedError,
+    TenbridgeError,
+    UnavailableError,
+    UnsupportedMethodError,
+)
 from tenbridge.gateway.parsing import MAX_LINE_BYTES
 from tenbridge.gateway.removal_witness import RemovalCopier
 from tenbridge.gateway.search.versions import VersionTracker
@@ -50,7 +57,7 @@ from tenbridge.protocol.policy import READ_POLICY
 from tenbridge.transport.network import Network
 from tenbridge.web.authorization import confirm_authorization
 from tenbridge.web.json import create_json_response, decode_json, decode_query
-from tenbridge.web.routes import Route, annotate_request, get_request_id, get_token, read_body
+from tenbridge.web.routes import Route, annotate_request, get_request_id, get_token
 
 CALL_TIMEOUT_S = 8.0
 # A list waits this long for a site that is down, and then names it as missing.
@@ -109,6 +116,7 @@ class AccessRequestRoutes:
                 self._approve_request,
                 "Release chosen content",
                 request_type=Approval,
+                accepts_idempotency_key=True,
             ),
             approver_route(
                 "POST",
@@ -116,6 +124,7 @@ class AccessRequestRoutes:
                 self._decline_request,
                 "Decline a request, or withdraw its approval",
                 request_type=Denial,
+                accepts_idempotency_key=True,
                 is_audit_deferrable=True,
             ),
         ]
@@ -127,8 +136,11 @@ class AccessRequestRoutes:
         if not body.justification.strip():
             raise InvalidRequestError(f"justification={reprlib.repr(body.justification)} must not be blank")
         self._require_member(body.site)
+        key = write.digest
+        if body.request_key is not None:
+            key = hashlib.sha256(msgspec.json.encode((body.id, body.request_key))).digest()
         submission = Submission(
-            get_token(request).name, get_request_id(request), write.digest, body.id, body.justification
+            get_token(request).name, get_request_id(request), key, body.id, body.justification
         )
         owner = self._network.get_site(body.site)
         # After a timeout, only the `request` record shows what the owner may have received.
@@ -222,7 +234,8 @@ class AccessRequestRoutes:
         return create_json_response(review)
 
     async def _approve_request(self, request: web.Request) -> web.Response:
-        approval = decode_json(await read_body(request, MAX_LINE_BYTES), Approval)
+        async with self._admission.read_request(request, request.path, MAX_LINE_BYTES) as write:
+            approval = decode_json(write.body, Approval)
         if approval.full_text and approval.excerpt is not None:
             raise InvalidRequestError("full_text=true and excerpt exclude each other")
         passages = (approval.excerpt or "").replace(REDACTION_MARKER, "").strip()
@@ -233,6 +246,7 @@ class AccessRequestRoutes:
         check_size("excerpt", approval.excerpt or "", MAX_TEXT_BYTES)
         return await self._decide_request(
             request,
+            write.digest,
             approval,
             None,
             revision=approval.revision,
@@ -242,11 +256,17 @@ class AccessRequestRoutes:
         )
 
     async def _decline_request(self, request: web.Request) -> web.Response:
-        denial = decode_json(await read_body(request, MAX_SMALL_BODY_BYTES) or b"{}", Denial)
-        return await self._decide_request(request, None, denial)
+        async with self._admission.read_request(request, request.path, MAX_SMALL_BODY_BYTES) as write:
+            denial = decode_json(write.body or b"{}", Denial)
+        return await self._decide_request(request, write.digest, None, denial)
 
     async def _decide_request(
-        self, request: web.Request, approval: Approval | None, denial: Denial | None, **audit_fields: Any
+        self,
+        request: web.Request,
+        request_digest: bytes,
+        approval: Approval | None,
+        denial: Denial | None,
+        **audit_fields: Any,
     ) -> web.Response:
         """A decision can commit after a timeout or a crash, so the record of its attempt is durable first."""
         request_id, shard = self._locate_inbox_request(request)
@@ -265,9 +285,16 @@ class AccessRequestRoutes:
         )
 
         async def commit_decision() -> AccessRequest:
-            reply = await commit_request(
-                self._site, shard, methods.DECIDE_ACCESS_REQUEST, decision, CALL_TIMEOUT_S
-            )
+            try:
+                cancellable = methods.CancellableDecision(decision, request_digest)
+                reply = await commit_request(
+                    self._site, shard, methods.DECIDE_UNLESS_CANCELLED, cancellable, CALL_TIMEOUT_S
+                )
+            except UnsupportedMethodError:
+                # The leader has release 0.2.0.
+                reply = await commit_request(
+                    self._site, shard, methods.DECIDE_ACCESS_REQUEST, decision, CALL_TIMEOUT_S
+                )
             decided = msgspec.json.decode(reply, type=AccessRequest)
             kind = "access_declined" if approval is None else "access_approved"
             self._record_event(kind, request, decided, site=decided.requester_site, **audit_fields)

@@ -26,7 +26,7 @@ from tenbridge.protocol.api import (
     PutDocumentResponse,
     RequestBody,
     TrainingPairLine,
-    get_admin_method,
+    find_write_kind,
 )
 from tenbridge.protocol.document_limits import check_id, check_record_id
 from tenbridge.protocol.documents import GET_DOCUMENT, GetRequest, compute_shard
@@ -108,7 +108,7 @@ class DocumentRoutes:
                 "/v1/cancellations",
                 self._cancel_write,
                 "Keep the rest of an unanswered write from being applied",
-                ("loader", "admin"),
+                ("loader", "admin", "analyst", "approver"),
                 CancellationRequest,
                 CancellationResponse,
                 # A client sends it before a block or a revocation, which a failed disk must not prevent.
@@ -209,10 +209,11 @@ class DocumentRoutes:
     async def _cancel_write(self, request: web.Request) -> web.Response:
         async with self._admission.read_request(request, request.path, MAX_CANCELLATION_BYTES) as admitted:
             cancellation = decode_json(admitted.body, CancellationRequest)
-            role = "admin" if get_admin_method(cancellation.path) else "loader"
-            if role not in get_token(request).list_roles():
-                raise PermissionDeniedError(f"only role={role!r} may cancel a write to this path")
-            await self._writer.cancel_write(cancellation)
+            kind = find_write_kind(cancellation.path)
+            assert kind is not None, "the request has checked its path"
+            if set(kind.roles).isdisjoint(get_token(request).list_roles()):
+                raise PermissionDeniedError(f"only role={kind.roles[0]!r} may cancel a write to this path")
+            await self._writer.cancel_write(cancellation, kind, admitted.user)
         return create_json_response(CancellationResponse(cancellation.idempotency_key))
 
     async def _get_document(self, request: web.Request) -> web.Response:

@@ -1,7 +1,6 @@
 """The routes by which an analyst keeps watches and reads their events."""
 
 import asyncio
-import hashlib
 import reprlib
 from functools import partial
 
@@ -107,7 +106,7 @@ class WatchRoutes:
                 f"filter.site names {reprlib.repr(unknown_sites)}, which are no members"
             )
         watch = StoredWatch(
-            watch_id=hashlib.blake2b(write.digest + owner.encode(), digest_size=16).hexdigest(),
+            watch_id=write.derive_watch_id(),
             owner=owner,
             # The search is listed as it was sent, also with fields that have their default.
             search=bytes(decode_json(write.body, dict[str, msgspec.Raw])["search"]),

@@ -15,7 +15,7 @@ from aiohttp import web
 from tenbridge.errors import OverloadedError
 from tenbridge.gateway.parsing import decode_path_id
 from tenbridge.limits import MAX_BODY_BYTES
-from tenbridge.protocol.api import DOCUMENT_PATH_PREFIX, CancellationRequest, get_admin_method
+from tenbridge.protocol.api import DOCUMENT_PATH_PREFIX, WATCHES_PATH, CancellationRequest, WriteKind
 from tenbridge.protocol.chunk_ids import UNMARKED_CHUNKS_HEADER
 from tenbridge.protocol.write_keys import KEY_BYTES, WriteOrigin, derive_key
 from tenbridge.web.authorization import confirm_authorization
@@ -81,6 +81,9 @@ class WriteRequest:
     def derive_key(self, shard: int, chunk_number: int) -> bytes:
         return derive_key(self.digest, shard, chunk_number)
 
+    def derive_watch_id(self) -> str:
+        return hashlib.blake2b(self.digest + self.user.encode(), digest_size=16).hexdigest()
+
     def create_origin(self, shard_count: int) -> WriteOrigin:
         user_digest = hashlib.blake2b(
             self.user.encode(errors="surrogatepass"), digest_size=_USER_DIGEST_BYTES
@@ -97,24 +100,26 @@ def normalize_document_path(raw_path: str) -> str:
     return DOCUMENT_PATH_PREFIX + decode_path_id(raw_path.split("/", 3)[3])
 
 
-def list_cancelled_writes(cancellation: CancellationRequest) -> list[WriteRequest]:
+def list_cancelled_writes(
+    cancellation: CancellationRequest, kind: WriteKind, user: str
+) -> list[WriteRequest]:
     """Return each request that `cancellation` may name, without its body.
 
     HTTP strips a header's value, and leaves its encoding to the client: UTF-8 or ISO 8859-1.
     """
-    key, path, methods = cancellation.idempotency_key.strip(" \t"), cancellation.path, ["POST"]
+    key, path = cancellation.idempotency_key.strip(" \t"), cancellation.path
     client_keys = {key.encode()}
     with suppress(UnicodeEncodeError):
         client_keys.add(key.encode("latin-1"))
     if path.startswith(DOCUMENT_PATH_PREFIX):
-        path, methods = normalize_document_path(path), ["PUT", "DELETE"]
-    elif admin_method := get_admin_method(path):
-        path, methods = unquote(path), [admin_method]
+        path = normalize_document_path(path)
+    else:
+        path = WATCHES_PATH if kind.subject == "watches" else unquote(path)
     body_sha256 = bytes.fromhex(cancellation.body_sha256)
     return [
-        WriteRequest(b"", hash_request(client_key, method, path, body_sha256))
+        WriteRequest(b"", hash_request(client_key, method, path, body_sha256), user)
         for client_key in client_keys
-        for method in methods
+        for method in kind.methods
     ]
 
 

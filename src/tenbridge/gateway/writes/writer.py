@@ -8,6 +8,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from contextlib import asynccontextmanager, suppress
 from functools import partial
 from itertools import islice
+from urllib.parse import unquote
 
 import msgspec
 from msgspec.structs import replace
@@ -40,8 +41,9 @@ from tenbridge.limits import (
     MAX_ID_BYTES,
     MAX_LOOKUP_IDS,
 )
+from tenbridge.protocol.access_requests import parse_request_id
 from tenbridge.protocol.administration import CANCEL_ADMIN_ACTION
-from tenbridge.protocol.api import BulkResponse, CancellationRequest, LineError, get_admin_method
+from tenbridge.protocol.api import WATCHES_PATH, BulkResponse, CancellationRequest, LineError, WriteKind
 from tenbridge.protocol.documents import (
     ADD_TRAINING_PAIRS,
     DELETE_CASES,
@@ -56,11 +58,13 @@ from tenbridge.protocol.documents import (
 )
 from tenbridge.protocol.indexing_cost import estimate_put_cost, is_put_paced
 from tenbridge.protocol.write_keys import (
+    CANCEL_COMMAND,
     CANCELLATION_NUMBER,
     CASE_CHUNK_NUMBER,
     KEY_BYTES,
     MAX_CHUNKS_IN_FLIGHT,
     MAX_DELETE_CHUNKS_IN_FLIGHT,
+    CommandCancellation,
 )
 from tenbridge.transport.network import SiteClient
 
@@ -229,20 +233,33 @@ class DocumentWriter:
 
         return sum(await gather_calls(map(delete_in_shard, requests)))
 
-    async def cancel_write(self, cancellation: CancellationRequest) -> None:
+    async def cancel_write(self, cancellation: CancellationRequest, kind: WriteKind, user: str) -> None:
         numbers = [CASE_CHUNK_NUMBER] if cancellation.path == "/v1/deletions" else []
-        if cancellation.path == "/v1/training-pairs":
+        if cancellation.path in ("/v1/training-pairs", "/v1/feedback"):
             # Only the leader checks their cancellation key, and one of release 0.2.0 does not. These entries
             # also follow all that it has proposed. A chunk that is full by size exceeds MAX_ENTRY_BYTES
             # together with the next one.
             full_count = cancellation.item_count // MAX_ENTRY_ITEMS
             numbers += range(1 + full_count + 2 * cancellation.body_bytes // MAX_ENTRY_BYTES)
-        for write in list_cancelled_writes(cancellation):
-            if get_admin_method(cancellation.path):
+        for write in list_cancelled_writes(cancellation, kind, user):
+            if kind.subject == "site":
                 key = write.derive_key(0, 0)
                 await commit_request(self._site, 0, CANCEL_ADMIN_ACTION, key, self._delete_timeout_s)
+            elif kind.subject == "watches":
+                is_creation = cancellation.path == WATCHES_PATH
+                await self._cancel_command(
+                    0, write.derive_watch_id().encode() if is_creation else write.digest
+                )
+            elif kind.subject == "decisions":
+                _, shard = parse_request_id(unquote(cancellation.path.split("/")[-2]))
+                if shard < self._shard_count:
+                    await self._cancel_command(shard, write.digest)
             else:
                 await self._cancel_entries(write, numbers)
+
+    async def _cancel_command(self, shard: int, request_digest: bytes) -> None:
+        request = CommandCancellation(shard, request_digest)
+        await commit_request(self._site, shard, CANCEL_COMMAND, request, self._delete_timeout_s)
 
     async def _cancel_entries(self, write: WriteRequest, numbers: Iterable[int] = ()) -> None:
         """Commit an empty deletion under the cancellation key, and then under the keys of chunk `numbers`.

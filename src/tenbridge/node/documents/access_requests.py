@@ -3,6 +3,7 @@
 import asyncio
 import hashlib
 import time
+from functools import partial
 
 import msgspec
 
@@ -13,6 +14,7 @@ from tenbridge.limits import MAX_ID_BYTES
 from tenbridge.node.state.data_loss import DataLossGuard
 from tenbridge.node.state.shards import LocalShards, ShardReplica
 from tenbridge.node.state.sharing import require_current_rules, update_sharing_rules
+from tenbridge.node.state.write_keys import cancel_command, commit_unless_cancelled
 from tenbridge.protocol import access_requests as methods
 from tenbridge.protocol.access_api import AccessRequest, AccessReview
 from tenbridge.protocol.access_requests import (
@@ -32,6 +34,7 @@ from tenbridge.protocol.api import DocumentResponse
 from tenbridge.protocol.documents import compute_shard
 from tenbridge.protocol.method import Empty, Identity
 from tenbridge.protocol.policy import READ_POLICY
+from tenbridge.protocol.write_keys import CANCEL_COMMAND
 from tenbridge.storage.commands import AddAccessRequestCommand, DecideAccessRequestCommand
 from tenbridge.transport.network import Network
 
@@ -200,6 +203,8 @@ class ShardAccessService:
         self._loss_guard = loss_guard
         network.register(methods.ADD_ACCESS_REQUEST, self._add_request)
         network.register(methods.DECIDE_ACCESS_REQUEST, self._decide_request)
+        network.register(methods.DECIDE_UNLESS_CANCELLED, self._decide_unless_cancelled)
+        network.register(CANCEL_COMMAND, partial(cancel_command, shards))
         network.register(methods.READ_ACCESS_REQUEST, self._read_request)
         network.register(methods.REVIEW_ACCESS_REQUEST, self._review_request)
         network.register(methods.LIST_ACCESS_REQUESTS, self._list_requests)
@@ -220,7 +225,12 @@ class ShardAccessService:
             replica.state.access_requests.read_request(request.request_id), content=None
         )
 
-    async def _decide_request(self, caller: Identity, decision: Decision) -> bytes:
+    async def _decide_unless_cancelled(self, caller: Identity, request: methods.CancellableDecision) -> bytes:
+        return await self._decide_request(caller, request.decision, request.request_digest)
+
+    async def _decide_request(
+        self, caller: Identity, decision: Decision, request_digest: bytes = b""
+    ) -> bytes:
         replica = self._get_replica(decision.request_id)
         # A closed site accepts denials, because lost withdrawals are repeated before it reopens.
         if decision.approval is not None:
@@ -228,7 +238,7 @@ class ShardAccessService:
             # A new leader may not yet have applied the entry that starts its generation.
             await replica.log.confirm_read()
             await self._loss_guard.require_open_site(replica)
-        await replica.commit_command(DecideAccessRequestCommand(decision))
+        await commit_unless_cancelled(replica, DecideAccessRequestCommand(decision), request_digest)
         return msgspec.json.encode(replica.state.access_requests.read_request(decision.request_id))
 
     async def _read_request(self, caller: Identity, request_id: str) -> bytes:

@@ -1,18 +1,26 @@
 """What a leader does before it proposes a write under an idempotency key, and the clock of the keys."""
 
 from collections.abc import Iterable
+from typing import Any
 
 from tenbridge.clock import read_clock
 from tenbridge.errors import ConfigurationError, ConflictError
 from tenbridge.node.state.shards import LocalShards, ShardReplica
 from tenbridge.protocol.documents import compute_shard
+from tenbridge.protocol.method import Empty, Identity
 from tenbridge.protocol.write_keys import (
     CANCELLATION_NUMBER,
     FORMER_SHARDS_KEY,
+    CommandCancellation,
     WriteOrigin,
     derive_key,
 )
-from tenbridge.storage.commands import AdvanceKeyClockCommand, AdvanceKeyEpochCommand, RestoreKeysCommand
+from tenbridge.storage.commands import (
+    AdvanceKeyClockCommand,
+    AdvanceKeyEpochCommand,
+    Command,
+    RestoreKeysCommand,
+)
 
 # A key expires after at least this long. At feature level 1, an epoch lasts this long.
 KEY_LIFETIME_S = 3_600.0
@@ -35,6 +43,22 @@ def require_no_cancellation(replica: ShardReplica, cancellation_key: bytes | Non
     """A deletion has the same result whether or not it was cancelled, so call this afterwards."""
     if cancellation_key is not None and replica.state.is_key_applied(cancellation_key):
         raise create_cancellation_error()
+
+
+async def cancel_command(shards: LocalShards, caller: Identity, request: CommandCancellation) -> Empty:
+    """The second entry follows any command that this leader had proposed before it applied the first."""
+    command = RestoreKeysCommand([derive_key(request.request_digest, request.shard, CANCELLATION_NUMBER)])
+    for _ in range(2):
+        await shards.get_replica(request.shard).commit_command(command)
+    return Empty()
+
+
+async def commit_unless_cancelled(replica: ShardReplica, command: Command, request_digest: bytes) -> Any:
+    """Nothing is awaited between the check and the proposal, which `cancel_command` relies on."""
+    replica.require_leadership()
+    await replica.log.confirm_read()
+    require_no_cancellation(replica, derive_key(request_digest, replica.shard, CANCELLATION_NUMBER))
+    return await replica.commit_command(command)
 
 
 def require_own_shard(

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from tenbridge.clock import read_clock
 from tenbridge.errors import ConflictError, LimitExceededError
 from tenbridge.node.state.shards import LocalShards, ShardReplica
+from tenbridge.node.state.write_keys import commit_unless_cancelled
 from tenbridge.node.watches.expiry import expire_events
 from tenbridge.node.watches.selection import PollerFailures
 from tenbridge.protocol import watches as methods
@@ -102,7 +103,7 @@ class WatchRegistry:
             # A watch can name only members, also one that its gateway has loaded before this node.
             member_digests = b"".join(map(hash_member, watch.sites or (lane.site for lane in lanes)))
             watch = replace(watch, steady_created_at=clock.read_time(), member_digests=member_digests)
-        number = await self._commit_command(caller, AddWatchCommand(watch))
+        number = await self._commit_command(caller, AddWatchCommand(watch), watch.watch_id.encode())
         # A retry waits as long as the first attempt would have.
         watch, start_time = self._store.watches.get(number, watch), read_clock()
         while pending := [lane for lane in lanes if self._store.get_progress(lane).next_number <= number]:
@@ -129,7 +130,7 @@ class WatchRegistry:
         if not request.owner:
             await self._confirm_state(caller)
             request = replace(request, owner=self._store.find_owner(request.watch_id))
-        await self._commit_command(caller, DeleteWatchCommand(request))
+        await self._commit_command(caller, DeleteWatchCommand(request), request.key)
         return Empty()
 
     async def _update_lane(self, caller: Identity, update: LaneUpdate) -> Empty:
@@ -243,9 +244,16 @@ class WatchRegistry:
         await self._replica.log.confirm_read()
         self._require_intact_state(caller)
 
-    async def _commit_command(self, caller: Identity, command: WatchCommand) -> int:
+    async def _commit_command(
+        self, caller: Identity, command: WatchCommand, request_digest: bytes = b""
+    ) -> int:
+        """A user's command has the `request_digest` under which it can be cancelled."""
         self._require_intact_state(caller)
-        result: int = await self._replica.commit_command(command)
+        result: int = await (
+            commit_unless_cancelled(self._replica, command, request_digest)
+            if request_digest
+            else self._replica.commit_command(command)
+        )
         return result
 
     def _notify_waiters(self) -> None:
