@@ -269,3 +269,26 @@ def test_admitted_backlog_of_numbers_needs_no_more_indexing_than_one_of_prose(tm
     prose_bytes = measure_index_bytes("prose", create_random_words(30_000, seed=1))
     number_bytes = measure_index_bytes("numbers", list(map(str, range(100_000))))
     assert number_bytes <= 2 * prose_bytes
+
+
+def test_deletions_wait_for_their_barriers_together_but_not_for_their_turn():
+    limiter, applied_keys, admitted_keys = backlog.DeletionLimiter(), set(), []
+    replica = Mock(state=SimpleNamespace(is_key_applied=applied_keys.__contains__))
+
+    async def run_deletion(key):
+        async with limiter.admit_deletion(replica, key):
+            admitted_keys.append(key)
+            await asyncio.Event().wait()
+
+    async def run_deletions():
+        tasks = [asyncio.create_task(run_deletion(key)) for key in range(64)]
+        await asyncio.sleep(1)
+        assert len(admitted_keys) == backlog.MAX_UNAPPLIED_DELETIONS
+        tasks[0].cancel()
+        await asyncio.sleep(1)
+        assert len(admitted_keys) == backlog.MAX_UNAPPLIED_DELETIONS + 1
+        applied_keys.update(range(64))
+        await asyncio.sleep(1)
+        assert admitted_keys == list(range(64))
+
+    run_in_virtual_time(run_deletions())

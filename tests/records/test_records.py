@@ -9,7 +9,7 @@ import pytest
 
 from tenbridge import AsyncClient
 from tenbridge.errors import ConflictError, InvalidRequestError, LimitExceededError
-from tenbridge.limits import MAX_RECORD_BYTES, MAX_RECORD_CHUNKS, MAX_TEXT_BYTES
+from tenbridge.limits import MAX_ID_BYTES, MAX_LOOKUP_IDS, MAX_RECORD_BYTES, MAX_RECORD_CHUNKS, MAX_TEXT_BYTES
 from tenbridge.protocol.api import CancellationRequest
 from tenbridge.protocol.documents import compute_shard
 from tests.process.support import Gateway
@@ -217,3 +217,12 @@ def test_response_ends_only_between_records(cluster, loader):
     response = Gateway(cluster).send("POST", "/v1/document-reads", "loader", {"ids": ids}).json()
     assert ([each["id"] for each in response["documents"]], response["unread_ids"]) == (first_ids, second_ids)
     loader.delete_documents(record_ids)
+
+
+@pytest.mark.parametrize(("path", "field"), [("case-documents", "case_ids"), ("file-documents", "paths")])
+def test_lookup_of_the_most_values_may_escape_them(cluster, path, field):
+    body = json.dumps(
+        {field: ["\x01" * (MAX_ID_BYTES - 4) + f"{index:04}" for index in range(MAX_LOOKUP_IDS)]}
+    )
+    response = Gateway(cluster).send("POST", f"/v1/{path}", "loader", body.encode())
+    assert response.json() == {"documents": [], "cursor": None}

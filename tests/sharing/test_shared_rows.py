@@ -14,6 +14,7 @@ from tenbridge.protocol.policy import SharingRules, SitePolicy, TrainingSettings
 from tenbridge.storage.commands import AdoptSharingRulesCommand, PutRecordsCommand
 from tenbridge.storage.policy_recovery import add_restrictions
 from tenbridge.storage.shard_state import ShardState
+from tenbridge.terms import sharing
 from tenbridge.terms.sharing import check_share_filters, match_metadata, select_shared_rows
 from tests.search.support import create_record
 from tests.storage.support import apply_command
@@ -123,3 +124,17 @@ def test_only_a_newer_chosen_policy_relaxes_the_rules_of_a_shard():
 @pytest.mark.parametrize("purpose", [None, "", " \t\n", "\u00a0\u200b", "\u3164", "\ufe0f\u2800"])
 def test_blank_purpose_is_not_stated(purpose):
     assert not is_stated_purpose(purpose)
+
+
+def test_only_the_filtered_fields_of_requested_documents_are_indexed(monkeypatch):
+    sizes, match_segment = [], sharing._match_segment
+    monkeypatch.setattr(
+        sharing,
+        "_match_segment",
+        lambda each, *rest: sizes.append(len(each.content)) or match_segment(each, *rest),
+    )
+    share_filter = encode_share_filters({"*": [{"metadata.site": "a"}, {"amount": {"gte": 50}}]})["*"]
+    for accounts in ([], list(range(10**9, 10**9 + 1_000))):
+        values = [{"site": "a", "amount": amount, "accounts": accounts} for amount in (49, 50)]
+        assert match_metadata(list(map(msgspec.json.encode, values)), share_filter) == [False, True]
+    assert sizes[0] == sizes[1]

@@ -7,6 +7,7 @@ from unittest.mock import Mock
 
 import pytest
 
+from tenbridge.node.documents.service import _hash_pair_texts
 from tenbridge.node.maintenance.erasure_references import ReferenceEraser
 from tenbridge.node.state.pair_updates import finish_pair_updates
 from tenbridge.protocol.api import DocumentLine
@@ -19,6 +20,7 @@ from tenbridge.storage.commands import (
     RaiseFeatureLevelCommand,
     UpdatePairsCommand,
 )
+from tenbridge.storage.document_store import DocumentStore
 from tenbridge.storage.pair_updates import OUTDATED_PAIR, PAIR, PAIRS_PER_ENTRY, decode_pair
 from tenbridge.storage.shard_state import ShardState
 from tests.storage.support import apply_command
@@ -47,7 +49,7 @@ def create_leader(state):
     async def confirm_read():
         pass
 
-    log = SimpleNamespace(confirm_read=confirm_read)
+    log = SimpleNamespace(confirm_read=confirm_read, generation=0)
     return Mock(state=state, commit_command=commit_command, pair_update_lock=asyncio.Lock(), log=log)
 
 
@@ -74,7 +76,7 @@ def test_work_of_a_write_does_not_grow_with_the_pairs_of_its_documents(
 ):
     monkeypatch.setattr(pair_updates, "decode_pair", counted_decode := Mock(wraps=decode_pair))
     apply_command(state, command)
-    assert counted_decode.call_count == expected_count
+    assert expected_count <= counted_decode.call_count <= expected_count + len(command.ids)
     asyncio.run(finish_pair_updates(create_leader(state), command.ids))
     assert len(list_queries(state)) == (0 if expected_count else 4 * PAIRS_PER_ENTRY)
 
@@ -133,3 +135,14 @@ def test_pages_between_other_writes_and_restarts_have_the_effect_of_one_step(tmp
             expected, actual = list_pairs(whole), list_pairs(paged)
             # A pair of an earlier release gets its text's hash only while that text is overwritten.
             assert [each[:2] + each[3:] for each in actual] == [each[:2] + each[3:] for each in expected]
+
+
+def test_entries_with_pairs_read_no_stored_text(state, monkeypatch):
+    pairs = [TrainingPair("further query", "a")]
+    text_hashes = asyncio.run(_hash_pair_texts(create_leader(state), pairs))
+    monkeypatch.delattr(DocumentStore, "_read_text_hash")
+    apply_command(state, AddPairsCommand(b"key", pairs, text_hashes=text_hashes))
+    assert len({text_hash for _, _, text_hash, _ in list_pairs(state)}) == 1
+    apply_command(state, create_text_put(b"new", {"a": "new", "b": "old"}))
+    asyncio.run(finish_pair_updates(create_leader(state), [b"a"]))
+    assert len(list_queries(state)) == 2 * PAIRS_PER_ENTRY

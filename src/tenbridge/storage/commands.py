@@ -138,10 +138,13 @@ class RecordCasesCommand(BaseCommand, tag=69):
 
 
 class AddPairsCommand(BaseCommand, tag=3):
+    """`text_hashes` has rows of the pairs' documents, each with the hash of its text."""
+
     key: bytes
     pairs: list[TrainingPair]
     is_relevant: bool = True
     user_digest: _UserDigest = b""
+    text_hashes: Annotated[tuple[tuple[int, bytes], ...], gate_field(2)] = ()
 
 
 class UpdatePairsCommand(BaseCommand, tag=161):

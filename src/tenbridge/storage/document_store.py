@@ -406,10 +406,15 @@ class DocumentStore:
         last_records = dict(zip(ids, records, strict=True))
         rows = self._table.find_live_rows(list(last_records))
         for (document_id, record), row in zip(last_records.items(), rows, strict=True):
-            if row is not None and self.pairs.has_pairs(id_hash := _hash_key(document_id)):
-                update = PairUpdate(self.applied_index + 1, _hash_text(record), self._read_text_hash(row))
+            if (
+                row is not None
+                and (old_hash := self.pairs.find_text_hash(_hash_key(document_id))) is not None
+            ):
+                update = PairUpdate(
+                    self.applied_index + 1, _hash_text(record), old_hash or self._read_text_hash(row)
+                )
                 if update.text_hash != update.first_text_hash:
-                    self.pairs.start_update(id_hash, update)
+                    self.pairs.start_update(_hash_key(document_id), update)
 
     def has_outdated_pairs(self, log_index: int) -> bool:
         """Return whether a pair has been outdated since `log_index` or earlier. Blocks. Thread-safe."""
@@ -444,13 +449,19 @@ class DocumentStore:
             _hash_key(document_id), PairUpdate(self.applied_index + 1, max_removed_row=row)
         )
 
-    def add_pairs(self, pairs: Sequence[TrainingPair], is_relevant: bool = True) -> list[int]:
+    def add_pairs(
+        self,
+        pairs: Sequence[TrainingPair],
+        is_relevant: bool = True,
+        text_hashes: Iterable[tuple[int, bytes]] = (),
+    ) -> list[int]:
         """Return the indexes of the pairs whose document does not exist.
 
         A `StoredPair`, which comes from a backup, has its own `is_relevant`. It is skipped if its document
-        now has another text.
+        now has another text. `text_hashes` is a result of `hash_texts`, which spares reading those rows.
         """
-        unknown_indexes, read_text_hash = [], cache(self._read_text_hash)
+        unknown_indexes, known_hashes = [], dict(text_hashes)
+        read_text_hash = cache(lambda row: known_hashes.get(row) or self._read_text_hash(row))
         for index, pair in enumerate(pairs):
             if (row := self.find_row(pair.document_id)) is None:
                 unknown_indexes.append(index)
@@ -459,6 +470,11 @@ class DocumentStore:
                 stored_pair = StoredPair(pair.query, pair.document_id, read_text_hash(row), row, 0, label)
                 self.pairs.add_pair(_get_pair_key(pair), stored_pair)
         return unknown_indexes
+
+    def hash_texts(self, rows: Iterable[int]) -> tuple[tuple[int, bytes], ...]:
+        """Return each live row with the hash of its text. Blocks. Thread-safe."""
+        records = ((row, self.read_live_records([row])[0]) for row in rows)
+        return tuple((row, _hash_text(record)) for row, record in records if record is not None)
 
     def has_pair(self, pair: TrainingPair, is_relevant: bool) -> bool:
         value = self.read_entry(_get_pair_key(pair))

@@ -86,8 +86,13 @@ class PairUpdater:
         for pair_filter in self._filters.values():
             pair_filter.read_stored_keys(max(key_count, MIN_PAIR_FILTER_STEP_KEYS))
 
-    def has_pairs(self, id_hash: bytes) -> bool:
-        return id_hash in self.unfinished_updates or next(self._scan_pairs(id_hash), None) is not None
+    def find_text_hash(self, id_hash: bytes) -> bytes | None:
+        """Return the hash of the id's text, b"" unless a pair proves it, or None if the id has no pair."""
+        if id_hash in self.unfinished_updates:
+            return b""
+        for key, value in self._scan_pairs(id_hash):
+            return decode_pair(value).text_hash if key.startswith(PAIR) else b""
+        return None
 
     def list_updated_ids(self, log_index: int) -> list[bytes]:
         """Return the hashes of the ids with an unfinished update from `log_index` or earlier."""

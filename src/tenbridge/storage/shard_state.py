@@ -452,7 +452,7 @@ class ShardState:
         elif isinstance(command, AdminCommand):
             result = msgspec.msgpack.encode(self.control.access.apply_action(command.action))
         else:
-            result = self.store.add_pairs(command.pairs, command.is_relevant)
+            result = self.store.add_pairs(command.pairs, command.is_relevant, command.text_hashes)
         self.store.write_result(self.control.key_epoch, command.key, result, _get_user_digest(command))
         return result
 

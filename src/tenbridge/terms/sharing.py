@@ -17,6 +17,7 @@ from tenbridge.protocol.filter_keys import METADATA_PREFIX, SITE_KEY
 from tenbridge.protocol.policy import ShareFilter
 from tenbridge.storage.rows import RowSnapshot, set_bit_range
 from tenbridge.terms.filters import encode_filter
+from tenbridge.terms.release import release_document
 from tenbridge.terms.segment import PendingRows, Segment
 from tenbridge.terms.shard_terms import Part, TermView
 
@@ -82,9 +83,11 @@ def count_unmatched_bytes(view: TermView, share_filter: ShareFilter) -> int:
 
 def match_metadata(metadata_list: Sequence[bytes], share_filter: ShareFilter) -> list[bool]:
     """Return whether each JSON object passes. They are indexed, so the result is that of a search."""
-    records = [_encode(Document("", "", metadata)) for metadata in metadata_list]
-    if not records or not share_filter:
-        return [True] * len(records)
+    if not metadata_list or not share_filter:
+        return [True] * len(metadata_list)
+    # The identifiers of the other fields could take milliseconds per document.
+    field_names = _list_field_names(share_filter)
+    records = [_encode(release_document(Document("", "", each), field_names)) for each in metadata_list]
     part = PendingRows(0, len(records), 0, lambda: (range(len(records)), records))
     bitmap = _match_segment(part.get_segment(), share_filter)
     return list(map(bool, np.unpackbits(bitmap, count=len(records), bitorder="little")))
@@ -100,6 +103,13 @@ def _match_segment(segment: Segment, share_filter: ShareFilter) -> Bitmap:
             return np.zeros(stop - start, np.uint8)
         bitmap = np.frombuffer(selection[0], np.uint8)
     return bitmap[start:stop].copy()
+
+
+@lru_cache(maxsize=MAX_CACHED_FILTERS)
+def _list_field_names(share_filter: ShareFilter) -> frozenset[str]:
+    return frozenset(
+        key.removeprefix(METADATA_PREFIX) for each in share_filter for key in msgspec.json.decode(each)
+    )
 
 
 @lru_cache(maxsize=MAX_CACHED_FILTERS)

@@ -6,6 +6,7 @@ import hashlib
 from aiohttp import web
 
 from tenbridge.errors import InvalidRequestError
+from tenbridge.limits import MAX_JSON_VALUES, MAX_LOOKUP_BODY_BYTES
 from tenbridge.protocol.load_lookups import (
     COUNT_PRIVATE_DOCUMENTS,
     LIST_FILE_DOCUMENTS,
@@ -24,7 +25,6 @@ from tenbridge.web.json import create_json_response, decode_json
 from tenbridge.web.routes import Route, annotate_request, read_body
 
 LOOKUP_TIMEOUT_S = 30.0
-MAX_REQUEST_BYTES = 1024 * 1024
 FILE_ID_BYTES = 16
 
 
@@ -68,7 +68,9 @@ class LoadLookupRoutes:
         ]
 
     async def _derive_file_ids(self, request: web.Request) -> web.Response:
-        sources = decode_json(await read_body(request, MAX_REQUEST_BYTES), FileIdsRequest).sources
+        sources = decode_json(
+            await read_body(request, MAX_LOOKUP_BODY_BYTES), FileIdsRequest, MAX_JSON_VALUES
+        ).sources
         annotate_request(request, id_count=len(sources))
         digests = (
             hashlib.blake2b(source.encode(), digest_size=FILE_ID_BYTES, key=self._key, person=b"file")
@@ -78,7 +80,9 @@ class LoadLookupRoutes:
 
     async def _list_file_documents(self, request: web.Request) -> web.Response:
         """The cursor holds the next row of each shard, or None for a shard that has no more."""
-        query = decode_json(await read_body(request, MAX_REQUEST_BYTES), FileDocumentsRequest)
+        query = decode_json(
+            await read_body(request, MAX_LOOKUP_BODY_BYTES), FileDocumentsRequest, MAX_JSON_VALUES
+        )
         annotate_request(request, id_count=len(query.paths))
         shard_count = self._site.entry.shard_count
         if query.cursor is not None and len(query.cursor) != shard_count:

@@ -10,6 +10,7 @@ from aiohttp import web
 from tenbridge.errors import InvalidRequestError
 from tenbridge.gateway.routes.id_lists import parse_id_list
 from tenbridge.gateway.writes.bodies import WriteAdmission
+from tenbridge.limits import MAX_JSON_VALUES, MAX_LOOKUP_BODY_BYTES
 from tenbridge.protocol.api import (
     CaseDocumentsRequest,
     CaseDocumentsResponse,
@@ -37,7 +38,6 @@ from tenbridge.web.routes import Route, annotate_request
 LOOKUP_TIMEOUT_S = 30.0
 # Bounds the memory of the replies.
 MAX_CONCURRENT_LOOKUPS = 8
-MAX_CASE_LIST_BYTES = 2 * 1024 * 1024
 
 
 class LookupRoutes:
@@ -120,8 +120,8 @@ class LookupRoutes:
 
     async def _list_case_documents(self, request: web.Request) -> web.Response:
         """The cursor holds the next row of each shard, or None for a shard that has no more."""
-        async with self._admission.read_request(request, request.path, MAX_CASE_LIST_BYTES) as admitted:
-            query = decode_json(admitted.body, CaseDocumentsRequest)
+        async with self._admission.read_request(request, request.path, MAX_LOOKUP_BODY_BYTES) as admitted:
+            query = decode_json(admitted.body, CaseDocumentsRequest, MAX_JSON_VALUES)
         for index, case_id in enumerate(query.case_ids):
             check_id(case_id, f"case_ids[{index}]")
         annotate_request(request, id_count=len(query.case_ids))

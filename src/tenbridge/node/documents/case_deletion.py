@@ -2,6 +2,7 @@
 
 import asyncio
 import secrets
+from collections import defaultdict
 from collections.abc import Iterator
 from itertools import chain, islice
 
@@ -47,6 +48,7 @@ from tenbridge.transport.network import Network
 
 # These entries share one fsync.
 MAX_ENTRIES_IN_FLIGHT = 8
+MAX_ROWS_IN_FLIGHT = MAX_ENTRIES_IN_FLIGHT * MAX_ENTRY_ITEMS
 MAX_RECORDED_EXCEPTIONS = 2_048
 MAX_PAGE_ROWS = 1_024
 
@@ -125,11 +127,25 @@ async def _delete_candidates(replica: ShardReplica, request: DeleteCasesRequest)
             document_count += len(documents)
         elif documents:
             slices.append(documents)
-        if len(slices) == MAX_ENTRIES_IN_FLIGHT or rows[-1] == candidates[-1]:
-            deletions = (_delete_slice(replica, request, case_ids, each) for each in slices)
-            document_count += sum(await asyncio.gather(*deletions))
+        is_full = len(slices) == MAX_ENTRIES_IN_FLIGHT or sum(map(len, slices)) >= MAX_ROWS_IN_FLIGHT
+        if is_full or rows[-1] == candidates[-1]:
+            parts = [part for each in slices for part in _separate_overwritten_records(replica.rows, each)]
+            for start in range(0, len(parts), MAX_ENTRIES_IN_FLIGHT):
+                entries = parts[start : start + MAX_ENTRIES_IN_FLIGHT]
+                deletions = (_delete_slice(replica, request, case_ids, each) for each in entries)
+                document_count += sum(await asyncio.gather(*deletions))
             slices = []
     return document_count
+
+
+def _separate_overwritten_records(
+    snapshot: RowSnapshot, documents: dict[int, CaseDocument]
+) -> list[dict[int, CaseDocument]]:
+    """An entry deletes the new version of such a record, which may have thousands of chunks."""
+    parts: defaultdict[str | None, dict[int, CaseDocument]] = defaultdict(dict)
+    for row, document in documents.items():
+        parts[None if snapshot.is_live(row) else get_record_id(document.id)][row] = document
+    return list(parts.values())
 
 
 async def _record_cases(replica: ShardReplica, request: DeleteCasesRequest) -> None:

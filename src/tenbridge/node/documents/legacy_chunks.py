@@ -63,9 +63,7 @@ class LegacyChunkService:
         self, replica: ShardReplica, request: LegacyDeletionRequest, stop_row: float
     ) -> None:
         candidate_ids = await self._lookups.find_chunk_ids(request.shard, list(request.chunk_counts))
-        ids = [
-            each for each in set(candidate_ids).difference(request.except_ids) if _is_surplus(each, request)
-        ]
+        ids = await asyncio.to_thread(_list_surplus_ids, candidate_ids, request)
         for start in range(0, len(ids), MAX_ENTRY_ITEMS):
             rows = replica.state.store.find_rows(ids[start : start + MAX_ENTRY_ITEMS]).values()
             await _delete_marked_chunks(replica, request, [row for row in rows if row < stop_row])
@@ -75,6 +73,10 @@ class LegacyChunkService:
         replica.require_writable()
         replica.require_witnessed_entries(caller.name)
         return replica
+
+
+def _list_surplus_ids(candidate_ids: list[str], request: LegacyDeletionRequest) -> list[str]:
+    return [each for each in set(candidate_ids).difference(request.except_ids) if _is_surplus(each, request)]
 
 
 def _is_surplus(chunk_id: str, request: LegacyDeletionRequest) -> bool:

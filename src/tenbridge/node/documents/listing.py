@@ -3,6 +3,7 @@
 import asyncio
 from itertools import pairwise
 
+from tenbridge.clock import read_clock
 from tenbridge.node.state.shards import LocalShards
 from tenbridge.protocol.chunk_ids import CHUNK_SEPARATOR, get_parent_id, is_chunk_id
 from tenbridge.protocol.listing import ListedDocument, ShardListReply, ShardListRequest
@@ -10,6 +11,8 @@ from tenbridge.storage.document_store import DocumentReader
 
 # About 0.3 ms of the event loop.
 ROWS_PER_TURN = 512
+# An id `ID#N` needs its document, which may be long.
+MAX_READ_TIME_S = 0.002
 
 
 async def list_records(shards: LocalShards, request: ShardListRequest) -> ShardListReply:
@@ -25,13 +28,18 @@ async def list_records(shards: LocalShards, request: ShardListRequest) -> ShardL
         if request.private_only and not len(rows := rows[~shared_rows.get_live_mask(rows)]):
             await asyncio.sleep(0)
             continue
+        turn_deadline = read_clock() + MAX_READ_TIME_S
         offsets = snapshot.id_offsets[start : min(start + ROWS_PER_TURN, snapshot.row_count) + 1]
         content = snapshot.id_bytes[offsets[0] : offsets[-1]].tobytes()
         bounds = list(pairwise((offsets - offsets[0]).tolist()))
         for row, is_shared in zip(rows.tolist(), shared_rows.get_live_mask(rows).tolist(), strict=True):
             document_id = content[slice(*bounds[row - start])].decode()
-            if CHUNK_SEPARATOR in document_id and _is_further_chunk(document_id, reader, row):
-                continue
+            if CHUNK_SEPARATOR in document_id:
+                if read_clock() >= turn_deadline:
+                    await asyncio.sleep(0)
+                    turn_deadline = read_clock() + MAX_READ_TIME_S
+                if _is_further_chunk(document_id, reader, row):
+                    continue
             if len(documents) == request.limit:
                 return ShardListReply(documents, row, generation)
             documents.append(ListedDocument(document_id, first_revision + row, not is_shared))

@@ -2,9 +2,10 @@
 
 import asyncio
 import hashlib
+from collections import defaultdict
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import AsyncExitStack, contextmanager
+from contextlib import AsyncExitStack, contextmanager, nullcontext
 from functools import partial
 from typing import TypeVar
 
@@ -17,7 +18,7 @@ from tenbridge.encoder.base import Encoder
 from tenbridge.encoder.head import Features
 from tenbridge.errors import OverloadedError, UnavailableError, VersionNotReadyError
 from tenbridge.node.documents.shared_jobs import SharedJobs
-from tenbridge.node.state.backlog import MAX_ENTRY_COST, BacklogLimiter
+from tenbridge.node.state.backlog import MAX_ENTRY_COST, BacklogLimiter, DeletionLimiter
 from tenbridge.node.state.data_loss import DataLossGuard
 from tenbridge.node.state.pair_updates import finish_all_pair_updates, finish_pair_updates
 from tenbridge.node.state.rollout import SiteControl
@@ -124,6 +125,17 @@ async def _request_split(replica: ShardReplica, request: PutRequest) -> bool:
     return bool(await replica.commit_command(SplitEntryCommand(request.key)))
 
 
+async def _hash_pair_texts(replica: ShardReplica, pairs: list[TrainingPair]) -> tuple[tuple[int, bytes], ...]:
+    """Otherwise each replica would read up to 64 MiB of texts in one event-loop turn."""
+    store, generation = replica.state.store, replica.log.generation
+    if store.feature_level < 2:
+        return ()
+    rows = store.find_rows([each.document_id for each in pairs]).values()
+    text_hashes = await asyncio.to_thread(store.hash_texts, rows)
+    # After a loss of data, the rows may hold other documents.
+    return text_hashes if generation == replica.log.generation else ()
+
+
 class DocumentService:
     def __init__(
         self,
@@ -142,6 +154,7 @@ class DocumentService:
         self._embedding_jobs = SharedJobs[_Embeddings](ThreadPoolExecutor(EMBEDDING_THREAD_COUNT, "embed"))
         self._waiting_character_count = 0
         self._backlog_limiter = BacklogLimiter(shards, budget)
+        self._deletion_limiters = defaultdict[int, DeletionLimiter](DeletionLimiter)
         network.register(PUT_DOCUMENTS, self._put_documents)
         network.register(DELETE_DOCUMENTS, self._delete_documents)
         network.register(ADD_TRAINING_PAIRS, self._add_pairs)
@@ -268,7 +281,9 @@ class DocumentService:
         await prepare_key(replica, request.key, request.origin, range(MAX_DELETE_CHUNKS_IN_FLIGHT))
         ids, user_digest = list(map(str.encode, request.ids)), get_user_digest(replica, request.origin)
         command = DeleteRecordsCommand(request.key, ids, request.cancellation_key, user_digest)
-        await replica.commit_command(command, barrier=True)
+        limiter = self._deletion_limiters[request.shard]
+        async with limiter.admit_deletion(replica, request.key) if len(ids) > 1 else nullcontext():
+            await replica.commit_command(command, barrier=True)
         require_no_cancellation(replica, request.cancellation_key)
         effects = read_effects(replica.state.store, replica.state.control.key_epoch, request.key, ids)
         await finish_pair_updates(replica, ids)
@@ -285,9 +300,12 @@ class DocumentService:
     ) -> AddPairsReply:
         require_own_shard(self._shards, request.shard, request.origin, (each.document_id for each in pairs))
         replica = self._shards.get_replica(request.shard)
+        replica.require_leadership()
+        text_hashes = await _hash_pair_texts(replica, pairs)
         await prepare_key(replica, request.key, request.origin, range(MAX_CHUNKS_IN_FLIGHT))
         require_no_cancellation(replica, derive_cancellation_key(request.shard, request.origin))
-        command = AddPairsCommand(request.key, pairs, is_relevant, get_user_digest(replica, request.origin))
+        user_digest = get_user_digest(replica, request.origin)
+        command = AddPairsCommand(request.key, pairs, is_relevant, user_digest, text_hashes)
         return AddPairsReply(_require_result(await replica.commit_command(command)))
 
     async def _get_document(self, caller: Identity, request: GetRequest) -> GetReply:

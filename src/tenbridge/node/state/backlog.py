@@ -10,7 +10,7 @@ from tenbridge.background_budget import BackgroundBudget
 from tenbridge.clock import read_clock
 from tenbridge.files import measure_write_seconds
 from tenbridge.limits import MAX_ENTRY_BYTES
-from tenbridge.node.state.shards import LocalShards
+from tenbridge.node.state.shards import LocalShards, ShardReplica
 
 # The backlog is measured by `estimate_indexing_cost`, in bytes of prose.
 MAX_NODE_BACKLOG_BYTES = 3 * 1024 * 1024
@@ -31,6 +31,8 @@ MAX_TAIL_SCAN_S = 0.02
 MIN_SEARCH_RATE = 0.1
 # A build of fewer rows consists mostly of its fixed cost.
 MIN_PACED_TAIL_ROWS = 32_768
+# Each may remove thousands of chunks, and the shard's other writes wait for those before them.
+MAX_UNAPPLIED_DELETIONS = 4
 # Seconds in writes per second, summed over threads. One hung write gives 1.
 MIN_DISK_BOUND_RATIO = 0.9
 
@@ -115,3 +117,27 @@ class BacklogLimiter:
         return row_count >= MIN_PACED_TAIL_ROWS and scan_s > min(
             MAX_TAIL_CORE_SHARE / search_rate, MAX_TAIL_SCAN_S
         )
+
+
+class DeletionLimiter:
+    """Many deletions of one shard may wait for their barriers together, but only a few for their turn."""
+
+    def __init__(self) -> None:
+        self._turn_lock = asyncio.Lock()
+        self._admitted_keys: list[bytes] = []
+
+    @asynccontextmanager
+    async def admit_deletion(self, replica: ShardReplica, key: bytes) -> AsyncIterator[None]:
+        async with self._turn_lock:
+            while self._count_unapplied_keys(replica) >= MAX_UNAPPLIED_DELETIONS:
+                await asyncio.sleep(POLL_INTERVAL_S)
+        self._admitted_keys.append(key)
+        try:
+            yield
+        finally:
+            with suppress(ValueError):
+                self._admitted_keys.remove(key)
+
+    def _count_unapplied_keys(self, replica: ShardReplica) -> int:
+        self._admitted_keys = [each for each in self._admitted_keys if not replica.state.is_key_applied(each)]
+        return len(self._admitted_keys)
