@@ -13,7 +13,9 @@ import msgspec
 from tests.faults.conditions import get_fields
 from tests.faults.corpus import INHERITED_FLAG_WORD, is_private, is_restricted
 from tests.faults.history import DEFAULT_TIMEOUT_MS, Record
+from tests.faults.server_time import TimedConnector, limit_server_time
 
+SEARCH_KINDS = ("search", "search_batch")
 MODEL_FIELDS = ("version", "sha256", "state", "round", "contributors")
 ACCESS_ROUTES = {
     "access_request": ("analyst", "POST", "/v1/access-requests"),
@@ -33,7 +35,7 @@ class RecordingClient:
         self.recorder = recorder
         self._generator = generator
         context = ssl.create_default_context(cafile=cluster.ca_file)
-        self._session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=context, limit=0))
+        self._session = aiohttp.ClientSession(connector=TimedConnector(ssl=context, limit=0))
 
     async def aclose(self):
         await self._session.close()
@@ -176,7 +178,7 @@ class RecordingClient:
         record.start = time.monotonic()
         try:
             async with (
-                asyncio.timeout(timeout_s),
+                (limit_server_time if record.kind in SEARCH_KINDS else asyncio.timeout)(timeout_s),
                 self._session.request(method, record.url + path, headers=headers, **options) as response,
             ):
                 body = await response.read()
