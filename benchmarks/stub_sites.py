@@ -214,7 +214,7 @@ class StubConnection(asyncio.Protocol):
                 return
             reply_time = site.delays.compute_reply_time(self._node, now)
             send_reply(_encode(_create_reply(site.name, request.batch)), reply_time)
-            if request.tie is not None:
+            if request.tie not in (None, search.HEDGE_TIE):
                 site.join_tie(request.tie.id, reply_time)
         elif code == search.READ_ROWS.code:
             documents = [_DOCUMENT] * len(search.READ_ROWS.decode_request(body))

@@ -62,7 +62,7 @@ struct Process {
     vector<Thread *> idle_threads;
     vector<ScanTask *> scan_queue;
     int thread_count = 0, running_count = 0, set = 0, cancellation_counts[12] = {};
-    double scan_s = 0, unit_cost_s = 0, virtual_time = 0, backlog_start = 0, finish_tags[SITE_COUNT] = {};
+    double scan_s = 0, unit_cost_s = 0, virtual_time = 0, backlog_start = 0, finish_tags[2][SITE_COUNT] = {};
     // A gateway.
     vector<Query *> queries;
     double last_flush_time = 0, sustained_time = 0, sample_time = 0, queue_delay_s = 0;

@@ -18,6 +18,8 @@ using std::max, std::min, std::vector;
     X(rate, 3000) X(duration, 20) X(warm_up, 3) X(seed, 1) X(burst_factor, 2) X(stall_fraction, 0.01)           \
     X(steal_factor, 0.76) X(max_steal, 1) X(same_host_share, 0.25) X(steal_ms, 2) X(driver_steal, 0.02)         \
     X(expensive_share, 0) X(fsync_ms, 0.2) X(has_gil, 1)                                                        \
+    /* The first node of this many of the largest sites is dead. */                                             \
+    X(killed_site_count, 0)                                                                                     \
     /* Factors of the CPU costs, which were fitted to the vCPUs that release 0.2.0 used. */                     \
     X(scan_factor, 1) X(loop_factor, 1) X(gateway_factor, 1) X(tunnel_factor, 1)                                \
     /* A backfill: its share of each node's event loop, and the length of one callback. */                      \
@@ -32,6 +34,8 @@ using std::max, std::min, std::vector;
     X(shard_hedges, 2) X(shard_saved_hedges, 128) X(shard_hedge_ratio, 0.25) X(fair_queueing, 1)                \
     X(hedge_factor, 2) X(backlog_reply_count, 2) X(has_failover_budget, 1)                                      \
     X(turn_limit, 128) X(backlog_turn_limit, 512) X(max_wait_fraction, 0.25)                                    \
+    /* hedge_weight=0: a hedge is queued like a first attempt. */                                               \
+    X(hedge_weight, 1 / 64.0)                                                                                   \
     /* backups=2: only at the farthest sites. */                                                                \
     X(backups, 1) X(node_audit_wait, 1) X(gateway_audit_wait, 1)                                                \
     /* Rejected rules, whose figures are in journal/bounded-amplification.md. */                                \

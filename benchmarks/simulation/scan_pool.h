@@ -51,7 +51,10 @@ void submit_scan(Call *call) {
     Batch *batch = call->batch;
     ScanTask *task = task_ring.allocate_items();
     *task = {call, node, 0, node->unit_cost_s * batch->units, now, options.max_wait_fraction * (call->deadline - now)};
-    task->finish_tag = max(node->finish_tags[batch->site], node->virtual_time) + task->expected_s;
+    AttemptKind site_kind = call->fanout->parent->kind;
+    bool is_hedge = options.hedge_weight && (call->kind == HEDGE || site_kind == HEDGE || site_kind == BACKUP);
+    double &previous_tag = node->finish_tags[is_hedge][batch->site];
+    task->finish_tag = max(previous_tag, node->virtual_time) + task->expected_s / (is_hedge ? options.hedge_weight : 1);
     if (!options.fair_queueing) task->finish_tag = now;
     auto &queue = node->scan_queue;
     if (queue.empty()) node->backlog_start = now;
@@ -63,7 +66,7 @@ void submit_scan(Call *call) {
         return call_soon(node, 20 * US, [call] { send_reply(call); });
     }
     queue.insert(position, task), call->task = task;
-    node->finish_tags[batch->site] = task->finish_tag;
+    previous_tag = task->finish_tag;
     for (int count = min<double>(batch->count, 1 + task->expected_s / (2 * MS)); count-- && !node->idle_threads.empty();)
         wake_thread(node->idle_threads.back()), node->idle_threads.pop_back();
 }

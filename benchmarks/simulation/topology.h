@@ -40,6 +40,7 @@ Process *create_process(Machine *machine, int site, ThreadKind kind, double cost
 }
 
 Route *create_route(vector<Target *> targets, double min_delay_s, int max_hedges, double max_saved_hedges, double hedge_ratio) {
+    std::erase_if(targets, [](Target *each) { return !each->server->index && each->server->site < options.killed_site_count; });
     Route *route = new Route{targets, targets[0]->is_local() ? targets[0] : nullptr};
     route->min_delay_s = min_delay_s, route->max_hedges = max_hedges;
     route->hedge_budget = route->failover_budget = {max_saved_hedges, hedge_ratio};

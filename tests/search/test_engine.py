@@ -33,7 +33,7 @@ from tenbridge.protocol.api import MissingSite, SearchRequest
 from tenbridge.protocol.audit import QueryOrigin
 from tenbridge.protocol.documents import Document
 from tenbridge.protocol.method import Identity
-from tenbridge.protocol.search import BatchHits, SearchOptions, SiteReply
+from tenbridge.protocol.search import HEDGE_TIE, BatchHits, SearchOptions, SiteReply
 from tenbridge.protocol.versions import Signed
 from tenbridge.rollout.signing import Verifier, sign_message
 from tenbridge.service import TaskSet
@@ -434,6 +434,17 @@ def test_backup_is_not_awaited_and_its_node_is_asked_last(run_scenario):
         assert not (await gateway.search()).missing_sites
         names, backup_flags = zip(*requests, strict=True)
         assert (backup_flags, len(set(names)), names[3]) == ((False, True, None, None), 3, names[1])
+
+    run_scenario(scenario)
+
+
+def test_site_hedge_is_marked(run_scenario):
+    async def scenario(gateway):
+        answer = gateway.answer
+        gateway.answer = lambda site, request: (
+            answer(site, request) if site != "site-02" or request.tie == HEDGE_TIE else None
+        )
+        assert not (await gateway.search(timeout_ms=20_000)).missing_sites
 
     run_scenario(scenario)
 

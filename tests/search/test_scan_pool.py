@@ -6,6 +6,7 @@ import select
 import sys
 from functools import partial
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 
@@ -14,10 +15,11 @@ from tenbridge.clock import read_clock
 from tenbridge.node.search import router
 from tenbridge.node.search.local import LocalAttempt
 from tenbridge.node.search.short_scans import ShortScan, ShortScanPool
-from tenbridge.protocol.search import QueryBatch, SearchOptions
+from tenbridge.protocol.search import HEDGE_TIE, QueryBatch, SearchOptions, Tie
 from tenbridge.terms.scan import ShardScan
 from tests.search.support import run_steps
 from tests.search.test_node_search import Node, use_scan_pool
+from tests.support.async_waiting import wait_until
 from tests.terms.test_hybrid_scan import ENCODER, LEXICAL, QUERIES, site  # noqa: F401
 
 
@@ -102,6 +104,35 @@ def test_backlog_of_one_caller_neither_delays_nor_refuses_another(shard_scan):
     )
     for task in heavy_tasks:
         task.cancel()
+
+
+def test_weight_divides_a_tasks_share(shard_scan):
+    arguments = list_arguments(shard_scan, create_batch(1))
+    assert native.ScanPool(1).submit_search(arguments, int, 0, 1, math.inf, 0.25).finish_tag == 4
+
+
+@pytest.mark.parametrize("tie", [HEDGE_TIE, Tie(1, "site-00-node-1", True)], ids=["hedge", "backup"])
+def test_hedges_do_not_delay_the_first_attempts_of_their_site(indexed_shards, monkeypatch, tie):
+    """The threads never start a task, so the finish tags are the order of a backlog."""
+
+    def submit_search(arguments, callback, previous_tag, expected_s, max_wait_s, weight=1):
+        finish_tags.append(max(previous_tag, 0) + expected_s / weight)
+        return Mock(finish_tag=finish_tags[-1], measure_cpu_time=float, measure_queue_delay=float)
+
+    async def submit_searches():
+        node = Node(indexed_shards, 0)
+        node.start_search(tie=tie)
+        await wait_until(lambda: finish_tags)
+        for _ in range(20):
+            node.start_search()
+        await wait_until(lambda: len(finish_tags) == 21)
+
+    finish_tags, idle_pool = [], native.ScanPool(1)
+    pool = Mock(submit_search=submit_search, fileno=idle_pool.fileno, idle_thread_count=0)
+    monkeypatch.setattr(native, "ScanPool", lambda _: pool)
+    use_scan_pool(monkeypatch)
+    asyncio.run(submit_searches())
+    assert finish_tags[0] > max(finish_tags[1:])
 
 
 def test_cancelled_tasks_release_their_arguments_and_call_nothing(shard_scan):

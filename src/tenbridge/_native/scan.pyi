@@ -95,12 +95,13 @@ class ScanPool:
         previous_tag: float,
         expected_s: float,
         max_wait_s: float,
+        weight: float = 1.0,
         /,
     ) -> ScanTask | None:
         """`arguments` are those of `search`. Return None if the task would wait for more than `max_wait_s`.
 
         The time limit applies to each hybrid query by itself. Tasks run in the order of their `finish_tag`.
-        `previous_tag` is that of the same caller's last task.
+        `previous_tag` is that of the same caller's last task, and `weight` its share of the threads.
         """
     def run_callbacks(self) -> None:
         """Call the callbacks of the finished tasks. After an exception, the remaining ones stay due."""

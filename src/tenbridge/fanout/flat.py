@@ -14,7 +14,7 @@ from tenbridge.fanout.routing import HEDGE_FACTOR, Route, Target
 from tenbridge.fanout.state import POLL_INTERVAL_S, Attempt, AttemptKind, Subrequest
 from tenbridge.loop_lag import TIMER_RESOLUTION_S
 from tenbridge.protocol.method import Method, ReplyT
-from tenbridge.protocol.search import Tie
+from tenbridge.protocol.search import HEDGE_TIE, Tie
 from tenbridge.transport.network import Network
 
 # Fewer sites can all be stalled by chance.
@@ -87,7 +87,8 @@ class FlatFanout(FanoutDriver[str, ReplyT], Generic[ReplyT]):
         return backup_count
 
     def send_attempt(self, attempt: Attempt[str]) -> Callable[[], object]:
-        return self.send_body(attempt, self._method, self.encode_request(attempt.subrequest.unit, None))
+        tie = HEDGE_TIE if attempt.kind is AttemptKind.HEDGE else None
+        return self.send_body(attempt, self._method, self.encode_request(attempt.subrequest.unit, tie))
 
     def track_all_sites(self) -> None:
         for site in list(self.first_calls):

@@ -233,6 +233,10 @@ class Tie(Struct, frozen=True, array_like=True, gc=False):
     is_backup: bool
 
 
+# Marks a site hedge. It names no partner, so release 0.2.0 ignores it.
+HEDGE_TIE = Tie(0, "", False)
+
+
 class SiteRequest(Struct, frozen=True, array_like=True, gc=False):
     """`record` is attached until the site reports that `batch.version` is active there.
 

@@ -290,9 +290,9 @@ static bool insert_task(ScanPool *pool, ScanTask *task) {
 
 static PyObject *submit_search(ScanPool *pool, PyObject *arguments) {
     PyObject *search_arguments, *callback;
-    double previous_tag, expected_s, max_wait_s;
-    if (!PyArg_ParseTuple(arguments, "O!Oddd", &PyTuple_Type, &search_arguments, &callback, &previous_tag, &expected_s,
-                          &max_wait_s) ||
+    double previous_tag, expected_s, max_wait_s, weight = 1;
+    if (!PyArg_ParseTuple(arguments, "O!Oddd|d", &PyTuple_Type, &search_arguments, &callback, &previous_tag, &expected_s,
+                          &max_wait_s, &weight) ||
         !start_workers(pool))
         return NULL;
     ScanTask *task = (ScanTask *)scan_task_type.tp_alloc(&scan_task_type, 0);
@@ -307,7 +307,7 @@ static PyObject *submit_search(ScanPool *pool, PyObject *arguments) {
     size_t useful_count = fmin(task->call.query_count, 1 + fmax(expected_s / MIN_THREAD_WORK_S, 0)), woken_count = 0;
     Worker *woken_workers[MAX_THREAD_COUNT];
     pthread_mutex_lock(&pool->mutex);
-    task->finish_tag = fmax(previous_tag, pool->virtual_time) + expected_s;
+    task->finish_tag = fmax(previous_tag, pool->virtual_time) + expected_s / weight;
     bool is_queued = insert_task(pool, task);
     while (is_queued && pool->idle_count && woken_count < useful_count)
         woken_workers[woken_count++] = pool->idle_workers[--pool->idle_count];

@@ -283,13 +283,7 @@ class _LocalSearch:
         request, max_wait_s = self._request, MAX_WAIT_FRACTION * (self._deadline - self._snapshot_time)
         try:
             self._task = task = self._searcher.pool.submit_scan(
-                scan,
-                request.batch,
-                request.calling_site,
-                expected_s,
-                max_wait_s,
-                time_limit_s,
-                self._collect_task,
+                scan, request, expected_s, max_wait_s, time_limit_s, self._collect_task
             )
         except Exception as error:
             self._repeat_task(error)

@@ -27,6 +27,7 @@ from tenbridge.node.state.rollout import SiteControl
 from tenbridge.node.state.shards import LocalShards
 from tenbridge.protocol.search import (
     GET_SEARCH_COUNTERS,
+    HEDGE_TIE,
     PING_SEARCH,
     READ_ROWS,
     SEARCH_SHARDS,
@@ -183,8 +184,8 @@ class SearchService:
         policy_revision: int | None,
         send_reply: Callable[[ShardReply], None],
     ) -> Callable[[], object] | None:
-        is_backup = request.tie is not None and request.tie.is_backup
-        shard_request = ShardRequest(batch, (), call.caller.site, policy_revision, is_backup)
+        is_hedge = request.tie is not None and (request.tie.is_backup or request.tie == HEDGE_TIE)
+        shard_request = ShardRequest(batch, (), call.caller.site, policy_revision, is_hedge)
         now = read_clock()
         deadline = now + DEADLINE_FRACTION * (call.deadline - now)
         on_progress = partial(self._report_progress, call, request.tie)

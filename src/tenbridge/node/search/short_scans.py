@@ -6,13 +6,16 @@ from collections.abc import Callable
 
 from tenbridge._native import scan as native
 from tenbridge.index.hybrid import LexicalArguments
-from tenbridge.protocol.search import QueryBatch
+from tenbridge.protocol.search import QueryBatch, ShardRequest
 from tenbridge.terms.hybrid import choose_dense_limit
 from tenbridge.terms.scan import ShardScan
 from tenbridge.transport.flushing import Flusher
 
 # The share of a site in the threads is charged at least this much per scan, also for an unknown kind.
 MIN_CHARGED_SCAN_S = 0.0001
+# A hedge repeats a scan that is probably queued too. So in a backlog, the hedges of 40 sites together get
+# a smaller share than one site's first attempts (journal/bugs/hedges-starve-busiest-bank.md).
+HEDGE_WEIGHT = 1 / 64
 
 
 class ShortScan:
@@ -32,11 +35,11 @@ class ShortScan:
 
 
 class ShortScanPool:
-    """Calling sites get equal shares of the threads."""
+    """Calling sites get equal shares of the threads. The hedges of each have a separate, small share."""
 
     def __init__(self, thread_count: int, flusher: Flusher) -> None:
         self._pool = pool = native.ScanPool(thread_count)
-        self._finish_tags: dict[str, float] = {}
+        self._finish_tags: dict[tuple[str, bool], float] = {}
         self._flusher = flusher
         asyncio.get_running_loop().add_reader(pool.fileno(), self.collect_scans)
 
@@ -52,20 +55,20 @@ class ShortScanPool:
     def submit_scan(
         self,
         scan: ShortScan,
-        batch: QueryBatch,
-        site: str,
+        request: ShardRequest,
         expected_s: float,
         max_wait_s: float,
         time_limit_s: float,
         callback: Callable[[], None],
     ) -> native.ScanTask | None:
         """Return None if the scan would wait too long. Raises TimeoutError, or ValueError for bad queries."""
+        batch, flow = request.batch, (request.calling_site, request.is_hedge)
         arguments = scan.index_scan.list_arguments(
             batch.vectors, batch.limits, scan.create_lexical_search(batch), time_limit_s
         )
-        previous_tag, charged_s = self._finish_tags.get(site, -math.inf), max(expected_s, MIN_CHARGED_SCAN_S)
-        if (
-            task := self._pool.submit_search(arguments, callback, previous_tag, charged_s, max_wait_s)
-        ) is not None:
-            self._finish_tags[site] = task.finish_tag
+        previous_tag, charged_s = self._finish_tags.get(flow, -math.inf), max(expected_s, MIN_CHARGED_SCAN_S)
+        weight = HEDGE_WEIGHT if request.is_hedge else 1.0
+        task = self._pool.submit_search(arguments, callback, previous_tag, charged_s, max_wait_s, weight)
+        if task is not None:
+            self._finish_tags[flow] = task.finish_tag
         return task
