@@ -37,7 +37,6 @@ def test_user_who_fills_the_limit_leaves_others_an_equal_share():
     assert count_admissions(controller, 0) == 0
 
 
-@pytest.mark.xfail(reason="an equal share of the limit is below 1", raises=OverloadedError, strict=True)
 def test_long_searches_of_six_users_do_not_refuse_a_seventh():
     controller = AdmissionController(0.05, 4_096, MIN_LONG_LIMIT)
     for index in range(12):

@@ -25,6 +25,8 @@ class AdmissionController:
     """Judges by queueing delay alone. A distant, slow or silent site adds latency, but no queue.
 
     Beyond the limits, a user who has less than an equal share of the queries in flight is still admitted.
+    So is a user who has none, while the limit is held by queries of earlier intervals: nodes run a cheap scan
+    before those.
     """
 
     def __init__(self, target_delay_s: float, max_limit: int, min_limit: int = MIN_LIMIT) -> None:
@@ -119,5 +121,7 @@ class AdmissionController:
             self._limit, self._reset_time = self._max_limit, math.inf
 
     def _is_below_share(self, user: bytes) -> bool:
+        if user not in self._user_counts and self._burst_count < MIN_LIMIT:
+            return True
         user_count = len(self._user_counts) + (user not in self._user_counts)
         return (self._user_counts[user] + 1) * user_count <= min(self._limit, self._in_flight_count)
