@@ -6,11 +6,14 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
+from types import SimpleNamespace
 
 import pytest
 
 from tenbridge.clock import read_clock
 from tenbridge.errors import UnavailableError
+from tenbridge.gateway.processes.child import AuditForwarder
+from tenbridge.gateway.processes.messages import AuditState
 from tenbridge.web.record_waits import RecordWaits
 from tests.audit.support import open_log, read_log, read_records, stall_audit_disk
 from tests.process.support import Gateway, apply_patches, create_cluster, get_data_directory
@@ -155,6 +158,34 @@ def test_lagging_event_loop_does_not_withhold_a_response_whose_record_is_durable
         await wait
 
     asyncio.run(check_wait())
+
+
+def test_write_that_a_long_turn_starts_after_the_deadline_gets_its_time():
+    """The write ends in the turn after a wait of 1 ms, whatever the machine's load."""
+
+    def start_flush(callback):
+        time.sleep(0.1)
+        loop = asyncio.get_running_loop()
+        loop.call_soon(loop.call_soon, loop.call_soon, loop.call_later, 0.001, callback, None)
+
+    async def check_wait():
+        waits = RecordWaits(SimpleNamespace(write_failure=None, start_flush=start_flush))
+        await waits.require_records(read_clock() + 0.03)
+
+    asyncio.run(check_wait())
+
+
+def test_child_process_reserves_the_time_that_its_parent_needs_for_a_record(monkeypatch):
+    def start_call(method, records, callback):
+        clock[0] += 0.25
+        callback(AuditState(record_delay_s=0.002))
+
+    clock, delays_s = [0.0], []
+    monkeypatch.setattr("tenbridge.gateway.processes.child.read_clock", lambda: clock[0])
+    forwarder = AuditForwarder("gateway", SimpleNamespace(start_call=start_call, unsent_bytes=0))
+    for _ in range(2):
+        forwarder.start_flush(lambda _: delays_s.append(forwarder.record_delay_s))
+    assert delays_s == [0.002, 0.25]
 
 
 def test_partial_answer_leaves_time_for_its_record_on_a_slow_disk(start_cluster):

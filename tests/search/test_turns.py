@@ -45,9 +45,9 @@ def test_large_request_uses_up_several_turns():
 
 @pytest.mark.parametrize(
     ("age_s", "is_congested", "error_type"),
-    [(10, True, None), (40, True, OverloadedError), (40, False, None), (70, False, DeadlineExceededError)],
+    [(10, True, None), (25, True, OverloadedError), (40, False, None), (70, False, DeadlineExceededError)],
 )
-def test_search_that_lost_half_of_its_time_to_congestion_is_not_sent(
+def test_search_that_lost_a_third_of_its_time_to_congestion_is_not_sent(
     indexed_shards, age_s, is_congested, error_type
 ):
     async def run_search():
@@ -122,8 +122,8 @@ def test_lagging_gateway_gives_up_early_only_on_a_foreign_site_that_it_does_not_
         search = asyncio.create_task(gateway.search(timeout_ms=300_000, min_coverage=min_coverage))
         await wait_until(lambda: scatters and len(scatters[0].first_calls | scatters[0].pending) == 1)
         scatters[0].timer_lag_s = lag_s
-        assert not scatters[0].is_out_of_time(scatters[0].deadline - 100)
-        assert scatters[0].is_out_of_time(scatters[0].deadline - 60) == ends_early
+        assert not scatters[0].is_out_of_time(scatters[0].deadline - 151)
+        assert scatters[0].is_out_of_time(scatters[0].deadline - 120) == ends_early
         search.cancel()
 
     asyncio.run(run_search())

@@ -13,9 +13,11 @@ from aiohttp.test_utils import TestClient, TestServer
 from tenbridge.config import Principal
 from tenbridge.errors import AuthenticationError
 from tenbridge.gateway.routes.search import SearchRoute
+from tenbridge.gateway.search.queries import DEFAULT_TIMEOUT_MS
 from tenbridge.gateway.search.turns import TurnQueue
 from tenbridge.gateway.writes.bodies import ByteBudget, WriteAdmission
 from tenbridge.web import prefetch
+from tenbridge.web.authorization import UNKNOWN_TIMEOUT_S
 from tenbridge.web.routes import Route, create_application, read_body
 from tests.audit.support import open_log, read_records
 
@@ -163,15 +165,23 @@ def test_first_token_check_finds_the_timeout_of_any_body(options, padding_bytes)
     assert fetch_status_during_stalled_check(options, padding_bytes, timeout_s=5) == 503
 
 
-@pytest.mark.xfail(reason="`timeout_ms` is in the unsent body", raises=TimeoutError, strict=True)
-def test_search_that_expects_100_continue_ends_at_its_timeout():
-    assert fetch_status_during_stalled_check({"expect100": True}, 0, timeout_s=2) == 503
+UNREAD_BODIES = pytest.mark.parametrize(
+    ("options", "padding_bytes"), [({"expect100": True}, 0), ({}, 1_000_000)], ids=["unsent", "beyond_budget"]
+)
+
+
+@UNREAD_BODIES
+def test_search_with_an_unread_body_ends_at_the_default_timeout(monkeypatch, options, padding_bytes):
+    monkeypatch.setattr(prefetch, "PREFETCH_BUDGET_BYTES", 0)
+    assert UNKNOWN_TIMEOUT_S == DEFAULT_TIMEOUT_MS / 1000
+    assert fetch_status_during_stalled_check(options, padding_bytes, timeout_s=20) == 503
 
 
 @pytest.mark.xfail(reason="`timeout_ms` is in the unread body", raises=TimeoutError, strict=True)
-def test_search_beyond_the_prefetch_budget_ends_at_its_timeout(monkeypatch):
+@UNREAD_BODIES
+def test_search_with_an_unread_body_ends_at_a_shorter_timeout(monkeypatch, options, padding_bytes):
     monkeypatch.setattr(prefetch, "PREFETCH_BUDGET_BYTES", 0)
-    assert fetch_status_during_stalled_check({}, 1_000_000, timeout_s=2) == 503
+    assert fetch_status_during_stalled_check(options, padding_bytes, timeout_s=0.5) == 503
 
 
 @pytest.mark.parametrize(("role", "expected_status"), [("analyst", 100), ("loader", 403), (None, 401)])

@@ -7,6 +7,7 @@ import re
 from contextlib import asynccontextmanager
 from dataclasses import replace
 from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
 
 import msgspec
 import pytest
@@ -15,12 +16,15 @@ from prometheus_client import CollectorRegistry
 
 from tenbridge.audit.log import AuditRecorder
 from tenbridge.audit.origins import SearchAuditor
-from tenbridge.errors import OverloadedError
+from tenbridge.errors import AuthenticationError, OverloadedError
+from tenbridge.gateway import authentication
 from tenbridge.gateway.routes.search import SearchRoute
 from tenbridge.gateway.search.metrics import SearchMetrics
 from tenbridge.gateway.search.turns import TurnQueue
 from tenbridge.protocol.api import Coverage, SearchResponse
 from tenbridge.protocol.audit import Event
+from tenbridge.security.tokens import TokenVerifier, hash_token
+from tenbridge.service import TaskSet
 from tests.support.async_waiting import wait_until
 from tests.web.support import format_request, run_on_uvloop, start_server
 
@@ -96,6 +100,34 @@ async def test_screened_refusal_equals_that_of_the_handler(tmp_path):
         assert state.registry.get_sample_value("tenbridge_search_errors_total", {"code": "overloaded"}) == 101
         state.engine.is_overloaded = False
         assert (await state.client.send_request("POST", PATH, BODY)).status == 200
+
+
+@run_on_uvloop
+async def test_token_that_has_ended_is_left_to_the_handler(tmp_path, monkeypatch):
+    async with start_overloaded_server(tmp_path) as state:
+        monkeypatch.setattr(TokenVerifier, "is_still_valid", lambda *_: False, raising=False)
+        monkeypatch.setattr(
+            TokenVerifier, "authenticate", AsyncMock(side_effect=AuthenticationError("revoked"))
+        )
+        assert (await state.client.send_request("POST", PATH, BODY)).status == 401
+
+
+@pytest.mark.parametrize("change", ["revocation", "expiry", "outdated_copy"])
+@run_on_uvloop
+async def test_named_token_is_screened_only_while_the_handler_would_accept_it(monkeypatch, change):
+    token = SimpleNamespace(
+        name="ana", role="analyst", sha256=hash_token("a"), expires_at=2, is_revoked=False, is_suspended=False
+    )
+    site = Mock(call_any=AsyncMock(return_value=SimpleNamespace(tokens=[token], token_revision=1)))
+    monkeypatch.setattr(authentication, "SiteClock", lambda _: Mock(measure_offsets=AsyncMock()))
+    monkeypatch.setattr(authentication, "read_clock", lambda: now)
+    tokens, now = authentication.NamedTokens(site, TaskSet()), 0.0
+    tokens.clock.read_latest_time.return_value = 1
+    await tokens.authenticate("a", ["analyst"])
+    assert tokens.is_still_valid("a")
+    token.is_revoked, token.expires_at = change == "revocation", 1 if change == "expiry" else 2
+    now = 3.1 if change == "outdated_copy" else now
+    assert not tokens.is_still_valid("a")
 
 
 @run_on_uvloop

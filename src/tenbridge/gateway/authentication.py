@@ -36,13 +36,28 @@ class NamedTokens:
         self._read_task: asyncio.Task[bool] | None = None
 
     async def authenticate(self, secret: str, allowed_roles: Collection[str]) -> Principal:
-        sha256, now = hash_token(secret), read_clock()
-        if sha256 not in self._tokens or self._read_time < max(
-            self._expiry_time, now - MAX_REVOCATION_DELAY_S
-        ):
+        sha256 = hash_token(secret)
+        if sha256 not in self._tokens or not self._check_copy():
             await self.read_tokens()
-        elif now - self._read_time > TOKEN_REFRESH_S:
+        return self._get_principal(sha256)
+
+    def is_still_valid(self, secret: str) -> bool:
+        try:
+            self._get_principal(hash_token(secret))
+        except AuthenticationError:
+            return False
+        return self._check_copy()
+
+    def _check_copy(self) -> bool:
+        """Return whether the copy may be used, and refresh it in the background if that is due."""
+        now = read_clock()
+        if self._read_time < max(self._expiry_time, now - MAX_REVOCATION_DELAY_S):
+            return False
+        if now - self._read_time > TOKEN_REFRESH_S:
             self._start_read()
+        return True
+
+    def _get_principal(self, sha256: str) -> Principal:
         token = self._tokens.get(sha256)
         if token is None:
             raise AuthenticationError("the bearer token is not valid at this site")
@@ -98,8 +113,12 @@ class GatewayAuthenticator:
             tasks.run_periodically(verifier.prefetch_keys, PREFETCH_INTERVAL_S, "fetch OIDC keys")
 
     async def authenticate(self, secret: str, allowed_roles: Collection[str]) -> Principal:
+        return await self._select_authenticator(secret).authenticate(secret, allowed_roles)
+
+    def is_still_valid(self, secret: str) -> bool:
+        return self._select_authenticator(secret).is_still_valid(secret)
+
+    def _select_authenticator(self, secret: str) -> Authenticator:
         if secret.startswith(NAMED_PREFIX):
-            return await self._named.authenticate(secret, allowed_roles)
-        if self._oidc is not None and secret.count(".") == 2:
-            return await self._oidc.authenticate(secret, allowed_roles)
-        return await self._bootstrap.authenticate(secret, allowed_roles)
+            return self._named
+        return self._oidc if self._oidc is not None and secret.count(".") == 2 else self._bootstrap

@@ -89,6 +89,11 @@ class OidcVerifier:
         role = next((role for role in token.roles if role in allowed_roles), token.roles[0])
         return _OidcPrincipal(name=token.name, role=role, roles=token.roles)
 
+    def is_still_valid(self, secret: str) -> bool:
+        token = self._verified.get(secret)
+        has_current_keys = read_clock() - self._key_time <= KEY_REFRESH_S
+        return has_current_keys and token is not None and time.time() < token.expires_at
+
     async def prefetch_keys(self) -> None:
         """Call it every `PREFETCH_INTERVAL_S`, so that an idle process has keys and detects outages."""
         if read_clock() - self._key_time > KEY_REFRESH_S - PREFETCH_S:

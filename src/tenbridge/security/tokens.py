@@ -20,6 +20,9 @@ class Authenticator(Protocol):
     async def authenticate(self, secret: str, allowed_roles: Collection[str]) -> Principal:
         """Return the user or raise AuthenticationError. Of several roles, an allowed one is preferred."""
 
+    def is_still_valid(self, secret: str) -> bool:
+        """Return whether `authenticate`, which has accepted `secret`, would do so again without a wait."""
+
 
 def hash_token(secret: str) -> str:
     return hashlib.sha256(secret.encode(errors="replace")).hexdigest()
@@ -52,3 +55,6 @@ class TokenVerifier:
         if entry is None:
             raise AuthenticationError("the bearer token is not valid at this server")
         return entry
+
+    def is_still_valid(self, secret: str) -> bool:
+        return True

@@ -11,9 +11,14 @@ from aiohttp import web
 from tenbridge.clock import read_clock
 from tenbridge.config import Principal
 from tenbridge.errors import DeadlineExceededError, TenbridgeError
+from tenbridge.web.tls_transport import TlsTransport
 
 # A response that is ready only at its deadline may still need one read of the named tokens.
 MIN_CHECK_TIMEOUT_S = 0.1
+# While the body that states a search's timeout is unsent or unread, this default applies to the check.
+UNKNOWN_TIMEOUT_S = 1.0
+# A shorter wait in the kernel's buffer is within the resolution of the kernel's clock.
+MIN_READ_DELAY_S = 0.015
 
 # The request holds this function. If that held the request, each one would wait for a garbage collection.
 PrefetchBody = Callable[[web.Request], Awaitable[bytes]]
@@ -25,6 +30,7 @@ class _Authorization:
     decode_timeout: Callable[[bytes], float] | None
     prefetch_body: PrefetchBody
     arrival_time: float
+    is_read_late: bool
     deadline: float = math.inf
 
 
@@ -38,8 +44,15 @@ async def start_authorization(
     prefetch_body: PrefetchBody,
 ) -> Principal:
     # `HttpProtocol` knows when the request was read, which a busy event loop did long before this call.
-    arrival_time = getattr(request.protocol, "arrival_time", None) or read_clock()
-    request[_AUTHORIZATION_KEY] = _Authorization(authorize, decode_timeout, prefetch_body, arrival_time)
+    now, transport, is_late = read_clock(), request.transport, False
+    arrival_time = getattr(request.protocol, "arrival_time", None) or now
+    if decode_timeout is not None and isinstance(transport, TlsTransport):
+        input_time = now - transport.measure_input_age()
+        if is_late := input_time < arrival_time - MIN_READ_DELAY_S:
+            arrival_time = input_time
+    request[_AUTHORIZATION_KEY] = _Authorization(
+        authorize, decode_timeout, prefetch_body, arrival_time, is_late
+    )
     return await _check_token(request, None)
 
 
@@ -54,6 +67,11 @@ async def confirm_authorization(request: web.Request, body: bytes | None = None)
 
 def get_arrival_time(request: web.Request) -> float:
     return request[_AUTHORIZATION_KEY].arrival_time
+
+
+def is_read_late(request: web.Request) -> bool:
+    """Whether a request with a timeout has waited in the kernel for the event loop."""
+    return request[_AUTHORIZATION_KEY].is_read_late
 
 
 def set_authorization_deadline(request: web.Request, deadline: float) -> None:
@@ -108,9 +126,14 @@ class _DeadlineTimer:
     async def _apply_deadline(self) -> None:
         state = self._request[_AUTHORIZATION_KEY]
         if state.decode_timeout is not None:
+            self._set_deadline(state.arrival_time + UNKNOWN_TIMEOUT_S)
             # The handler reports an invalid body, after the token has been accepted.
             with suppress(TenbridgeError, OSError, web.RequestPayloadError):
                 body = await state.prefetch_body(self._request) if self._body is None else self._body
                 set_authorization_deadline(self._request, state.arrival_time + state.decode_timeout(body))
         if state.deadline < math.inf:
-            self._timeout.reschedule(self._loop.time() + state.deadline - read_clock())
+            self._set_deadline(state.deadline)
+
+    def _set_deadline(self, deadline: float) -> None:
+        if not self._timeout.expired():
+            self._timeout.reschedule(self._loop.time() + deadline - read_clock())

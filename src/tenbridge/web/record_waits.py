@@ -13,8 +13,10 @@ from tenbridge.clock import read_clock
 
 # How long a retryable refusal waits for its record. It is then sent regardless.
 REFUSAL_TIMEOUT_S = 0.1
-# The turns of the event loop from the end of a write to that of its flush.
-RESULT_TURN_COUNT = 2
+# A response that is ready only at its deadline is not withheld for the sake of one ordinary write. A lagging
+# event loop starts that write and reads its result late, so the wait has steps that long turns extend.
+MIN_RECORD_TIMEOUT_S = 0.03
+RECORD_TIMEOUT_STEP_COUNT = 3
 
 
 class RecordWaits:
@@ -30,27 +32,32 @@ class RecordWaits:
         """Return whether all earlier records are durable, at `deadline` at the latest."""
         if self.audit.write_failure is not None:
             return False
-        mark = self._schedule_flush()
-        if deadline > read_clock():
+        return await self._wait_for_mark(self._schedule_flush(), deadline)
+
+    async def require_records(self, deadline: float) -> None:
+        """Raise UnavailableError unless all earlier records are durable by `deadline`, or soon after it."""
+        if self.audit.write_failure is None:
+            mark, step_deadline = self._schedule_flush(), deadline - MIN_RECORD_TIMEOUT_S
+            for _ in range(RECORD_TIMEOUT_STEP_COUNT + 1):
+                if await self._wait_for_mark(mark, step_deadline):
+                    return
+                if self.audit.write_failure is not None:
+                    break
+                step_deadline = read_clock() + MIN_RECORD_TIMEOUT_S / RECORD_TIMEOUT_STEP_COUNT
+        raise self.audit.create_refusal(self.audit.write_failure or "the disk or the gateway is too slow")
+
+    def call_after_records(self, callback: Callable[[], object]) -> None:
+        """Call `callback` once all earlier records are durable, or after `REFUSAL_TIMEOUT_S`."""
+        self._waiters.add_waiter(self._schedule_flush(), read_clock() + REFUSAL_TIMEOUT_S, callback)
+
+    async def _wait_for_mark(self, mark: int, deadline: float) -> bool:
+        if mark > self._durable_mark and deadline > read_clock():
             future = asyncio.get_running_loop().create_future()
             self._waiters.add_waiter(
                 mark, deadline, lambda: None if future.done() else future.set_result(None)
             )
             await future
-            # A lagging event loop runs an expired timer before it reads the result of a finished write.
-            for _ in range(RESULT_TURN_COUNT):
-                if mark > self._durable_mark:
-                    await asyncio.sleep(0)
         return mark <= self._durable_mark
-
-    async def require_records(self, deadline: float) -> None:
-        """Raise UnavailableError unless all earlier records are durable by `deadline`."""
-        if not await self.wait_for_records(deadline):
-            raise self.audit.create_refusal(self.audit.write_failure or "the disk is too slow")
-
-    def call_after_records(self, callback: Callable[[], object]) -> None:
-        """Call `callback` once all earlier records are durable, or after `REFUSAL_TIMEOUT_S`."""
-        self._waiters.add_waiter(self._schedule_flush(), read_clock() + REFUSAL_TIMEOUT_S, callback)
 
     def _schedule_flush(self) -> int:
         if not self._is_flush_scheduled:

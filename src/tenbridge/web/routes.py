@@ -46,8 +46,6 @@ __all__ = [
 RECORD_TIMEOUT_S = 3.0
 # The part of a search's timeout that is reserved for sending its response.
 RESPONSE_MARGIN_S = 0.01
-# A response that is ready only at its deadline is not withheld for the sake of one ordinary write.
-MIN_RECORD_TIMEOUT_S = 0.03
 
 _WAITS_KEY = web.RequestKey("record_waits", RecordWaits)
 _HAS_ATTEMPT_RECORD_KEY = web.RequestKey("has_attempt_record", bool)
@@ -110,7 +108,7 @@ def create_application(
     for route in all_routes + head_routes:
         screen = None
         if route.screen_request is not None and waits is not None:
-            screen = application[SCREEN_KEY] = RequestScreen(route, waits)
+            screen = application[SCREEN_KEY] = RequestScreen(route, waits, authenticator)
         handler = _require_role(route, authenticator, audit, budget, screen) if route.roles else route.handler
         if route.roles and waits is not None:
             handler = _add_record_wait(handler, route, waits)
@@ -206,8 +204,7 @@ def _add_record_wait(handler: Handler, route: Route, waits: RecordWaits) -> Hand
         elif (deadline := get_deadline(request)) is None:
             await waits.require_records(now + timeout_s)
         else:
-            remaining_s = max(deadline - RESPONSE_MARGIN_S - now, MIN_RECORD_TIMEOUT_S)
-            await waits.require_records(now + min(remaining_s, timeout_s))
+            await waits.require_records(min(deadline - RESPONSE_MARGIN_S, now + timeout_s))
 
     async def wait_after_refusal(request: web.Request) -> None:
         deadline = read_clock() + REFUSAL_TIMEOUT_S

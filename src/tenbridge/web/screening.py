@@ -12,6 +12,7 @@ from aiohttp.helpers import rfc822_formatted_time
 from tenbridge.clock import read_clock
 from tenbridge.config import Principal
 from tenbridge.errors import OverloadedError
+from tenbridge.security.tokens import Authenticator, parse_authorization
 from tenbridge.web.problems import PROBLEM_MEDIA_TYPE, encode_problem, get_problem_headers
 from tenbridge.web.record_waits import RecordWaits
 from tenbridge.web.request_ids import REQUEST_ID_HEADER, create_request_id
@@ -42,7 +43,8 @@ class RequestScreen:
     It only refuses. Any request that it passes or cannot judge gets all checks of the route's handler.
     """
 
-    def __init__(self, route: Route, waits: RecordWaits) -> None:
+    def __init__(self, route: Route, waits: RecordWaits, authenticator: Authenticator) -> None:
+        self._authenticator = authenticator
         self.call_after_records = waits.call_after_records
         self.end_time = -math.inf
         self._screen_request = route.screen_request
@@ -50,8 +52,8 @@ class RequestScreen:
         request_line = re.escape(f"{route.method} {route.path} HTTP/1.1\r\n".encode())
         self._match_head = re.compile(request_line + _HEADERS_PATTERN, re.VERBOSE).match
         self._audit = waits.audit
-        # By Authorization header.
-        self._tokens: dict[bytes, Principal] = {}
+        # The secret and its user, by Authorization header.
+        self._tokens: dict[bytes, tuple[str, Principal]] = {}
 
     def record_request(self, request: web.Request, token: Principal, is_refused: bool) -> None:
         """Call this when the handler of an authorized request has ended."""
@@ -60,7 +62,8 @@ class RequestScreen:
         if read_clock() < self.end_time and len(self._tokens) < MAX_KNOWN_TOKENS:
             if not self._tokens:
                 asyncio.get_running_loop().call_later(2 * SCREENING_DURATION_S, self._tokens.clear)
-            self._tokens[request.headers[hdrs.AUTHORIZATION].encode(errors="surrogateescape")] = token
+            header = request.headers[hdrs.AUTHORIZATION]
+            self._tokens[header.encode(errors="surrogateescape")] = parse_authorization(header), token
 
     def screen_input(self, data: bytes, address: str | None) -> bytes | None:
         """If `data` is exactly one request, which is refused, record it and return its HTTP response."""
@@ -68,12 +71,13 @@ class RequestScreen:
             len(data) > MAX_SCREENED_BYTES
             or (head := self._match_head(data)) is None
             or int(head[2] or -1) != len(data) - head.end()
-            or (token := self._tokens.get(head[1])) is None
+            or (known_token := self._tokens.get(head[1])) is None
+            or not self._authenticator.is_still_valid(known_token[0])
             or self._screen_request is None
             or not self._audit.is_writable
         ):
             return None
-        request_id = create_request_id()
+        token, request_id = known_token[1], create_request_id()
         if (refusal := self._screen_request(token, request_id, data[head.end() :])) is None:
             return None
         error, fields = refusal

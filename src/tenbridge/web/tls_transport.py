@@ -6,14 +6,21 @@ The event loop's own TLS transport computes handshakes in the loop, and cannot w
 import asyncio
 import socket
 import ssl
-from collections.abc import Iterable
-from concurrent.futures import Executor
+import struct
+from collections.abc import Callable, Iterable
+from concurrent.futures import Executor, Future
+from contextlib import suppress
 from typing import Any, TypeAlias, cast
 
 from tenbridge.security.tls_session import TlsSession
 
 # The time for which a closed connection waits for its client to read the rest, and to close too.
 CLOSE_TIMEOUT_S = 30.0
+# An encrypted record, alone or after ChangeCipherSpec. In a handshake, that is the Finished message of a
+# TLS 1.3 client. It needs no key exchange, and the client's first request may arrive with it.
+_FINISHED_PREFIXES = (b"\x17", b"\x14\x03\x03\x00\x01\x01\x17")
+# `tcpi_last_data_recv` of `struct tcp_info`: the milliseconds since the kernel last received data.
+_INPUT_AGE = struct.Struct("52xI")
 
 _Buffer: TypeAlias = "bytes | bytearray | memoryview[Any]"
 
@@ -26,6 +33,8 @@ class TlsTransport(asyncio.Protocol, asyncio.Transport):
     """
 
     _transport: asyncio.Transport
+    _socket: socket.socket
+    _executor: Executor
 
     def __init__(self, context: ssl.SSLContext, protocol: asyncio.Protocol) -> None:
         asyncio.Transport.__init__(self)
@@ -34,28 +43,28 @@ class TlsTransport(asyncio.Protocol, asyncio.Transport):
         self._protocol: asyncio.Protocol | None = protocol
         self._records: list[bytes] = []
         self._tls = TlsSession(context, self._records.append, server_side=True)
-        # It gets b"" when the connection ends. None once the handshake is complete.
-        self._handshake_input: asyncio.Queue[bytes] | None = asyncio.Queue()
+        self._key_exchange: Future[bool] | None = None
+        self._handshake_ended = asyncio.Event()
+        self._is_established = False
         self._is_closing = self._has_fin = False
         self._close_timer: asyncio.TimerHandle | None = None
         # The bytes that `write_ahead` has sent, and which the next write therefore omits.
         self.early_byte_count = 0
 
     async def accept_socket(self, client_socket: socket.socket, executor: Executor) -> None:
-        """Run the handshake in `executor`, and then connect the protocol. Closes the socket if it raises."""
+        """Return once the handshake has connected the protocol. Closes the socket if it raises.
+
+        The key exchange runs in `executor`, and the rest in callbacks: each turn of a busy loop is long.
+        """
+        self._socket, self._executor = client_socket, executor
         await self._loop.connect_accepted_socket(lambda: self, client_socket)
         try:
-            await self._run_handshake(executor)
-        except ssl.SSLError:
-            self._write_records()
-            self._transport.close()
-            raise
+            await self._handshake_ended.wait()
         except BaseException:
-            self._transport.abort()
+            self.abort()
             raise
-        self._handshake_input = None
-        cast(asyncio.Protocol, self._protocol).connection_made(self)
-        self._deliver_plaintext()
+        if not self._is_established:
+            raise ConnectionResetError("the connection ended during the TLS handshake")
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
@@ -65,22 +74,28 @@ class TlsTransport(asyncio.Protocol, asyncio.Transport):
         if self._close_timer is not None:
             self._close_timer.cancel()
         protocol, self._protocol = self._protocol, None
-        if self._handshake_input is not None:
-            self._handshake_input.put_nowait(b"")
-        elif protocol is not None:
+        self._handshake_ended.set()
+        if self._key_exchange is not None:
+            self._key_exchange.cancel()
+        if self._is_established and protocol is not None:
             protocol.connection_lost(exc)
 
     def data_received(self, data: bytes) -> None:
-        if self._handshake_input is not None:
-            self._transport.pause_reading()
-            self._handshake_input.put_nowait(data)
-        elif not self._is_closing:
-            self._tls.store_bytes(data)
+        if self._is_closing:
+            return
+        self._tls.store_bytes(data)
+        if self._is_established:
             self._deliver_plaintext(len(data))
+        elif data.startswith(_FINISHED_PREFIXES):
+            self._end_handshake_step(self._tls.continue_handshake)
+        else:
+            self._transport.pause_reading()
+            self._key_exchange = self._executor.submit(self._tls.continue_handshake)
+            self._key_exchange.add_done_callback(self._report_key_exchange)
 
     def eof_received(self) -> bool:
         self._has_fin = True
-        if self._handshake_input is not None or self._is_closing:
+        if not self._is_established or self._is_closing:
             return False
         cast(asyncio.Protocol, self._protocol).eof_received()
         return True
@@ -107,6 +122,13 @@ class TlsTransport(asyncio.Protocol, asyncio.Transport):
     def detect_reset(self) -> bool:
         """After a FIN the socket is not read, so nothing else reports a reset before the next write."""
         return bool(self.get_extra_info("socket").getsockopt(socket.SOL_SOCKET, socket.SO_ERROR))
+
+    def measure_input_age(self) -> float:
+        """Return the time since the latest input reached this host, to within a tick of the kernel."""
+        if self.is_closing():
+            return 0.0
+        info = self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _INPUT_AGE.size)
+        return float(_INPUT_AGE.unpack(info)[0] / 1000)
 
     def get_extra_info(self, name: str, default: Any = None) -> Any:
         return self._context if name == "sslcontext" else self._transport.get_extra_info(name, default)
@@ -143,16 +165,27 @@ class TlsTransport(asyncio.Protocol, asyncio.Transport):
         self._is_closing = True
         self._transport.abort()
 
-    async def _run_handshake(self, executor: Executor) -> None:
-        is_complete = False
-        while not is_complete:
-            if data := await cast("asyncio.Queue[bytes]", self._handshake_input).get():
-                self._tls.store_bytes(data)
-                is_complete = await self._loop.run_in_executor(executor, self._tls.continue_handshake)
-                self._write_records()
-            if self.is_closing():
-                raise ConnectionResetError("the connection was closed during the TLS handshake")
-            self._transport.resume_reading()
+    def _report_key_exchange(self, key_exchange: "Future[bool]") -> None:
+        # The event loop raises RuntimeError once it is closed.
+        with suppress(RuntimeError):
+            self._loop.call_soon_threadsafe(self._end_handshake_step, key_exchange.result)
+
+    def _end_handshake_step(self, is_complete: Callable[[], bool]) -> None:
+        self._key_exchange = None
+        if self.is_closing():
+            return
+        try:
+            self._is_established = is_complete()
+        except ssl.SSLError:
+            self._write_records()
+            self._transport.close()
+            return
+        self._write_records()
+        self.resume_reading()
+        if self._is_established:
+            self._handshake_ended.set()
+            cast(asyncio.Protocol, self._protocol).connection_made(self)
+            self._deliver_plaintext()
 
     def _deliver_plaintext(self, *expected_bytes: int) -> None:
         if plaintext := self._tls.decrypt_bytes(*expected_bytes):

@@ -44,7 +44,7 @@ class AuditForwarder(AuditRecorder):
         super().__init__(process_name)
         self._channel = channel
         self._forwarded_bytes = 0
-        self._state_age_s = 0.0
+        self._state_age_s = self._last_flush_s = 0.0
 
     @property
     def pending_bytes(self) -> int:
@@ -77,8 +77,13 @@ class AuditForwarder(AuditRecorder):
                 callback(UnavailableError(reply.detail))
             else:
                 self.adopt_state(reply)
+                # The wait for both event loops counts too. A single slow flush predicts nothing.
+                duration_s = read_clock() - start_time
+                self.record_delay_s = max(self.record_delay_s, min(duration_s, self._last_flush_s))
+                self._last_flush_s = duration_s
                 callback(None if reply.write_failure is None else OSError(reply.write_failure))
 
+        start_time = read_clock()
         self._channel.start_call(messages.FLUSH_AUDIT, self._take_records(), report_result)
 
     def _take_records(self) -> messages.AuditRecords:

@@ -7,6 +7,7 @@ from contextlib import suppress
 from aiohttp import web
 
 from tenbridge.audit.origins import SearchAuditor
+from tenbridge.clock import read_clock
 from tenbridge.config import Principal
 from tenbridge.errors import LimitExceededError, OverloadedError, TenbridgeError
 from tenbridge.executor import MAX_WAIT_FRACTION
@@ -27,7 +28,7 @@ from tenbridge.protocol.api import (
     SearchResponse,
 )
 from tenbridge.protocol.audit import QueryOrigin
-from tenbridge.web.authorization import get_arrival_time, set_authorization_deadline
+from tenbridge.web.authorization import get_arrival_time, is_read_late, set_authorization_deadline
 from tenbridge.web.json import create_json_response, decode_json
 from tenbridge.web.route import Refusal
 from tenbridge.web.routes import Route, annotate_request, get_request_id, get_token, read_body
@@ -82,8 +83,13 @@ class SearchRoute:
         self._engine.turns.announce_request(origin.pseudonym)
         return None
 
+    def _record_arrival(self, request: web.Request) -> float:
+        if is_read_late(request):
+            self._engine.turns.congestion_time = read_clock()
+        return get_arrival_time(request)
+
     async def _search(self, request: web.Request) -> web.Response:
-        arrival_time = get_arrival_time(request)
+        arrival_time = self._record_arrival(request)
         try:
             with self._body_budget.open_reservation(get_token(request).name) as reserve_memory:
                 search = decode_json(
@@ -104,7 +110,7 @@ class SearchRoute:
         return create_json_response(response)
 
     async def _search_batch(self, request: web.Request) -> web.Response:
-        arrival_time = get_arrival_time(request)
+        arrival_time = self._record_arrival(request)
         with self._body_budget.open_reservation(get_token(request).name) as reserve_memory:
             batch = decode_json(
                 await read_body(request, MAX_BATCH_BODY_BYTES, reserve_memory),
@@ -120,30 +126,41 @@ class SearchRoute:
             raise LimitExceededError(f"the searches' k add up to {total_k}, above the limit of {MAX_BATCH_K}")
         audit_entries: list[dict[str, object]] = [{} for _ in searches]
         annotate_request(request, searches=audit_entries)
-        budget, wait_s = ResponseBudget(), math.inf
+        results, budget, wait_s = [BatchSearchResult()] * len(searches), ResponseBudget(), math.inf
         # Each search then gets its own refusal.
         with suppress(OverloadedError):
             user = self._auditor.get_pseudonym(get_token(request).name)
             wait_s = await self._wait_for_turn(user, searches)
 
-        async def run_search(search: SearchRequest, audit_entry: dict[str, object]) -> BatchSearchResult:
+        def record_error(index: int, error: TenbridgeError) -> None:
+            self._metrics.errors.labels(error.code).inc()
+            audit_entries[index]["code"] = error.code
+            results[index] = BatchSearchResult(
+                error=SearchError(error.code, error.detail, error.retryable, error.fields)
+            )
+
+        async def run_search(index: int, origin: QueryOrigin) -> None:
+            try:
+                response = await self._create_response(searches[index], origin, arrival_time, budget)
+            except TenbridgeError as error:
+                record_error(index, error)
+            else:
+                audit_entries[index].update(_describe_response(response))
+                results[index] = BatchSearchResult(response)
+
+        # A task costs more than the rest of a refusal, so only the admitted searches get one.
+        runs = []
+        for index, search in enumerate(searches):
             try:
                 check_query(search.query)
                 origin = self._create_origin(request, search)
-                audit_entry.update(self._auditor.describe_query(origin, search.query, search))
+                audit_entries[index].update(self._auditor.describe_query(origin, search.query, search))
                 if wait_s > MAX_WAIT_FRACTION * get_timeout(search):
                     raise create_wait_error(MAX_WAIT_FRACTION * get_timeout(search))
-                response = await self._create_response(search, origin, arrival_time, budget)
+                runs.append(run_search(index, origin))
             except TenbridgeError as error:
-                self._metrics.errors.labels(error.code).inc()
-                audit_entry["code"] = error.code
-                return BatchSearchResult(
-                    error=SearchError(error.code, error.detail, error.retryable, error.fields)
-                )
-            audit_entry.update(_describe_response(response))
-            return BatchSearchResult(response)
-
-        results = await asyncio.gather(*map(run_search, searches, audit_entries))
+                record_error(index, error)
+        await asyncio.gather(*runs)
         set_authorization_deadline(request, arrival_time + max(map(get_timeout, searches), default=0))
         return create_json_response(BatchSearchResponse(results))
 

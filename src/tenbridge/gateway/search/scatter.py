@@ -38,8 +38,8 @@ UNRESPONSIVE_TIMEOUT_FRACTION = 0.1
 # That applies only once some search has waited for the site for this share of the batch's timeout.
 # It is below the share after which a site's router reports a silent shard.
 OVERDUE_TIMEOUT_FRACTION = 0.75
-# The turns of the event loop from a batch's deadline to its responses.
-RESPONSE_TURN_COUNT = 4
+# The turns of the event loop from a batch's deadline until its responses have their audit record.
+RESPONSE_TURN_COUNT = 8
 
 
 @dataclass(frozen=True, slots=True)
@@ -229,8 +229,9 @@ class Scatter(FlatFanout[SiteReply]):
         return due_times
 
     def _compute_early_deadline(self) -> float:
-        return max(
-            self.deadline - RESPONSE_TURN_COUNT * self.timer_lag_s, self.start_time + self._overdue_wait_s
+        """At least half of the batch's time remains for the sites."""
+        return self.deadline - min(
+            RESPONSE_TURN_COUNT * self.timer_lag_s, (self.deadline - self.start_time) / 2
         )
 
     def report_result(self) -> None:
