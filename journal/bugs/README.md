@@ -153,6 +153,7 @@ One file per bug, with its cause, fix and test.
 - [A list or operator in a filter value gave a plain "no match"](filter-value-list-without-notice.md)
 - [Filtered searches queued ahead of admission](filtered-burst.md)
 - [A bulk put applied a line after its 409](final-error-precedes-other-lines.md)
+- [The finalisation deleted legacy chunks, and kept deleted ones](finalisation-deletes-legacy-chunks.md)
 - [The first restored site cannot reopen after a loss of the registry](first-restored-site-cannot-reopen.md)
 - [The round after a first load raced with tests](first-round-races-tests.md)
 - [A shard that was lost just after its first writes counted as new](first-write-precedes-site-id.md)
@@ -287,6 +288,7 @@ One file per bug, with its cause, fix and test.
 - [Provisioning again overwrote the CA key, dropped revocations and revived removed tokens](provisioning-again-discards-secrets.md)
 - [Provisioning restored a removed token, certificate or authority](provisioning-restores-removed-trust.md)
 - [A put before a site's second restore misses the backup's private flag](put-before-second-restore-stays-shared.md)
+- [The put history was bounded by rows](put-history-expires-by-rows.md)
 - [Puts were paced by their number of documents and bytes, not by their cost](puts-are-paced-by-count.md)
 - [Bulk puts delayed model downloads](puts-delay-model-downloads.md)
 - [A query's identifier absorbed adjacent words](query-identifier-absorbs-neighbours.md)
@@ -307,6 +309,7 @@ One file per bug, with its cause, fix and test.
 - [A reload accepted an expired certificate](reload-accepts-expired-certificate.md)
 - [After a reload, a gateway kept writing to replaced hosts](reload-keeps-earlier-address.md)
 - [A list from before a restore outranked the newer list](remembered-list-outranks-newer-list.md)
+- [A restored site reopened although acknowledged removals were undone](removal-is-acknowledged-before-its-copy.md)
 - [The removal of a running audit file read as a digest mismatch](removed-audit-file-reads-as-mismatch.md)
 - [A removed site let a version go backward](removed-site-serves-old-version.md)
 - [`policy reopen` failed directly after a restore](reopen-races-policy-recovery.md)

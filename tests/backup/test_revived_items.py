@@ -1,12 +1,15 @@
 """A site stays closed while a loss has undone a delete, a private flag or a withdrawal."""
 
+import asyncio
 import sqlite3
 from contextlib import closing, suppress
+from unittest.mock import Mock
 
 import pytest
 
 from tenbridge.client import Client
 from tenbridge.errors import AuthenticationError, ConflictError
+from tenbridge.gateway.removal_file import RemovalFile
 from tests.backup.test_generations import GATEWAY, copy_disk
 from tests.backup.test_running_restore import (
     NODE,
@@ -102,6 +105,24 @@ def test_site_reopens_only_after_the_lost_removals_are_repeated(cluster, tmp_pat
     loader.put_document("kept", "new")
     admin.change_policy(reopen=True)
     assert read_state(loader, ids) == expected_state
+
+
+def test_removal_is_in_the_gateways_file_before_its_acknowledgement(cluster):
+    loader = cluster.create_client(role="loader")
+    for index in range(5):
+        loader.put_documents([{"id": "shortened", "chunks": ["first", "second"]}])
+        loader.put_document("shortened", "first")
+        assert count_saved_removals(cluster) == 2 * index + 1
+        loader.delete_document("shortened")
+        assert count_saved_removals(cluster) == 2 * index + 2
+
+
+def test_every_transaction_of_the_gateways_file_is_synced(tmp_path):
+    async def read_sync_mode():
+        return await RemovalFile(tmp_path / "removals", Mock())._query("PRAGMA synchronous")
+
+    full_mode = 2
+    assert asyncio.run(read_sync_mode()) == [(full_mode,)]
 
 
 def test_discard_reports_the_removals_of_documents_that_the_shard_had_lost(cluster, tmp_path):

@@ -80,8 +80,8 @@ def test_retry_with_a_new_key_finds_the_chunks_that_a_failed_write_left(start_cl
     assert gateway.send("DELETE", "/v1/documents/case-row", "loader").status_code == 200
 
 
-def store_unmarked_documents(cluster, backup_path, documents):
-    """Only a restore stores a document without `is_chunk`, as release 0.1.0 did."""
+def store_unmarked_documents(cluster, backup_path, documents, get_mark=lambda document_id: None):
+    """Only a restore stores a document without `is_chunk`, as release 0.1.0 did, or an unlinked chunk."""
     loader, admin = cluster.create_client(role="loader"), cluster.create_client(role="admin")
     loader.put_documents(documents)
     admin.create_backup(backup_path)
@@ -89,9 +89,9 @@ def store_unmarked_documents(cluster, backup_path, documents):
     def remove_marks(page):
         if not isinstance(section := page.content, ShardEntries) or section.section != "documents":
             return page
+        stored = [(key, decode_document(value)) for key, value in section.entries]
         entries = [
-            (key, msgspec.msgpack.encode(replace(decode_document(value), is_chunk=None)))
-            for key, value in section.entries
+            (key, msgspec.msgpack.encode(replace(each, is_chunk=get_mark(each.id)))) for key, each in stored
         ]
         return replace(page, content=replace(section, entries=entries))
 
@@ -140,6 +140,28 @@ def test_finalisation_hides_the_documents_with_a_flag_in_their_metadata(start_cl
         for each in loader.read_documents(list(metadata_by_id))
     }
     assert stored == {each: ("word", metadata, None) for each, metadata in metadata_by_id.items()}
+
+
+def test_finalisation_keeps_the_rows_of_the_split_records_that_it_hides(start_cluster, tmp_path):
+    """A new row would start the deletion of the record's chunks, and escape a concurrent one."""
+    cluster = start_cluster(settings=content.SETTINGS, **content.RESTORED_TOPOLOGY)
+    ids = [f"note-{row}{suffix}" for suffix in ("", "#2") for row in range(20)]
+    documents = [
+        {"id": each, "text": "word", "metadata": {"private": True}, "private": False} for each in ids
+    ]
+    store_unmarked_documents(cluster, tmp_path / "backup", documents, lambda each: "#" in each)
+    loader, admin = cluster.create_client(role="loader"), cluster.create_client(role="admin")
+    revisions = {each: loader.get_document(each).revision for each in ids}
+    assert admin.finalize_upgrade().hidden_document_count == len(ids)
+    for name in cluster.list_names("node"):
+        cluster.kill(name)
+    cluster.start()
+    cluster.wait_until_healthy("site-00")
+    stored = {each.id: (each.revision, each.private) for each in map(loader.get_document, ids)}
+    assert stored == {each: (revision, True) for each, revision in revisions.items()}
+    assert len(list(loader.iterate_documents(private_only=True))) == len(ids) / 2
+    loader.delete_document("note-0")
+    assert [each.id for each in loader.read_documents(["note-0#2", "note-1#2"])] == ["note-1#2"]
 
 
 def test_api_acknowledges_no_write_that_leaves_an_unmarked_chunk(start_cluster, tmp_path):

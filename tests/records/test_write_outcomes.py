@@ -6,6 +6,7 @@ import json
 import ssl
 from contextlib import closing
 from functools import partial
+from unittest.mock import AsyncMock
 
 import httpx
 import pytest
@@ -143,7 +144,7 @@ def test_cancelled_write_deletes_no_legacy_chunk(cluster, loader):
         network = create_network(cluster, "site-00-gateway-0", GatewayConfig)
         site = network.get_site("site-00")
         cleanup = LegacyChunkCleanup(
-            partial(commit_request, site, timeout_s=30), site.entry.shard_count, write
+            partial(commit_request, site, timeout_s=30), site.entry.shard_count, write, AsyncMock()
         )
         cleanup.add_records({"outcome/7": 1})
         with closing(network), pytest.raises(ConflictError, match="cancelled"):

@@ -115,7 +115,7 @@ NODE_METHODS = {
     "own_gateway": """
         list_audit_copies stream_audit_block sync_audit_copy extend_audit_copy release_audit_copy
         read_recovered_audit
-        confirm_wiped_node cancel_admin_action resize_site_once list_legacy_flags
+        confirm_wiped_node cancel_admin_action resize_site_once apply_legacy_flags
         add_watch delete_watch list_watches list_watch_events sync_poller await_watch update_lane
         acknowledge_events scan_watched_site add_feedback
         put_documents delete_documents delete_cases add_pairs get_document search_site ping_search

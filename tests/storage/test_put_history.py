@@ -16,8 +16,9 @@ def store(tmp_path):
 
 def put_texts(store, texts, time_ms=0):
     ids = [each.encode() for each in texts]
-    record_put(store, ids, [], time_ms)
-    store.put_documents(ids, [msgspec.msgpack.encode(Document(*each)) for each in texts.items()])
+    records = [msgspec.msgpack.encode(Document(*each)) for each in texts.items()]
+    record_put(store, ids, [], time_ms, records)
+    store.put_documents(ids, records)
     store.commit(store.applied_index + 1, 1)
 
 
@@ -42,3 +43,14 @@ def test_retained_versions_are_bounded(store, monkeypatch):
         put_texts(store, {"a": "text"})
     assert [bool(each) for each in store.read_stored_records(range(100))] == [False] * 78 + [True] * 22
     assert (find_record_put(store, 78), find_record_put(store, 79)) == (None, (0, [78]))
+
+
+@pytest.mark.parametrize("text_bytes", [1_000, 10_000])
+def test_retained_versions_are_bounded_by_their_bytes_from_level_2_on(store, monkeypatch, text_bytes):
+    monkeypatch.setattr(put_history, "PERIOD_BYTES", 10_000)
+    monkeypatch.setattr(put_history, "EXPIRY_INTERVAL_ROWS", 1)
+    store.raise_feature_level(2)
+    for _ in range(400):
+        put_texts(store, {"a": "x" * text_bytes})
+    retained_bytes = sum(map(len, filter(None, store.read_stored_records(range(400)))))
+    assert 0.9 < retained_bytes / (put_history.PERIOD_COUNT * 10_000) < 1.3

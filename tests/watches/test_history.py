@@ -55,14 +55,27 @@ def test_version_whose_put_has_expired_is_judged_from_the_oldest_known_put(
     assert find_restart_time(shard, history) == expected_time
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="the version that ended the match has expired")
 def test_restart_is_found_after_many_further_rows(tmp_path, monkeypatch):
     monkeypatch.setattr(put_history, "RETAINED_ROW_COUNT", 4)
     monkeypatch.setattr(put_history, "EXPIRY_INTERVAL_ROWS", 1)
     shard = TermShard(tmp_path)
+    shard.store.raise_feature_level(2)
     for time_ms, text in enumerate(["heron", "closed", "heron"], 1):
         put_text(shard, time_ms, text)
     for time_ms in range(4, 14):
         put_text(shard, time_ms, "note", f"other-{time_ms}")
+    assert find_restart_time(shard) == 3
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="the version that ended the match has expired")
+def test_restart_is_found_after_many_further_overwrites(tmp_path, monkeypatch):
+    monkeypatch.setattr(put_history, "PERIOD_BYTES", 1)
+    monkeypatch.setattr(put_history, "EXPIRY_INTERVAL_ROWS", 1)
+    shard = TermShard(tmp_path)
+    shard.store.raise_feature_level(2)
+    for time_ms, text in enumerate(["heron", "closed", "heron"], 1):
+        put_text(shard, time_ms, text)
+    for time_ms in range(4, 30):
+        put_text(shard, time_ms, "note", "other")
     with detect_known_issue():
         assert find_restart_time(shard) == 3

@@ -26,7 +26,7 @@ _REMOVAL_OVERHEAD_BYTES = 32
 
 _SCHEMA = """
 PRAGMA journal_mode = WAL;
-PRAGMA synchronous = NORMAL;
+PRAGMA synchronous = FULL;
 CREATE TABLE IF NOT EXISTS removals (
     shard INTEGER, term INTEGER, log_index INTEGER, leader_id INTEGER, kind TEXT, digests BLOB,
     foreign_generation INTEGER,
@@ -36,7 +36,7 @@ CREATE TABLE IF NOT EXISTS removals (
 
 
 class RemovalFile:
-    """Added removals stay in memory until they are saved, so a slow disk delays no write.
+    """Added removals stay in memory until they are saved, so a failing disk loses none of them.
 
     A damaged file is replaced by an empty one, which the shards then fill again.
     """
@@ -49,7 +49,7 @@ class RemovalFile:
         self._unsaved_rows: list[tuple[Any, ...]] = []
         self._save_lock = asyncio.Lock()
         self._save_event = asyncio.Event()
-        tasks.run_periodically(self._save_rows, FALLBACK_INTERVAL_S, "save the removals", self._save_event)
+        tasks.run_periodically(self.save_removals, FALLBACK_INTERVAL_S, "save the removals", self._save_event)
 
     async def read_last_position(self, shard: int) -> RemovalPosition:
         if shard not in self._last_positions:
@@ -69,7 +69,7 @@ class RemovalFile:
 
     async def read_first_entries(self, shard: int) -> dict[EntryId, bool]:
         """Return each term's first entry, and whether a removal of the term has a `foreign_generation`."""
-        await self._save_rows()
+        await self.save_removals()
         rows = await self._query(
             "SELECT term, min(log_index), leader_id, total(foreign_generation) FROM removals "
             "WHERE shard = ? GROUP BY 1",
@@ -110,7 +110,8 @@ class RemovalFile:
             ).close()
         )
 
-    async def _save_rows(self) -> None:
+    async def save_removals(self) -> None:
+        """Return once the added removals are durable. Concurrent callers share a transaction."""
         async with self._save_lock:
             if rows := self._unsaved_rows[:]:
                 statement = "INSERT OR IGNORE INTO removals VALUES (?, ?, ?, ?, ?, ?, ?)"

@@ -81,6 +81,7 @@ class RemovalWitness:
         with suppress(TenbridgeError, TimeoutError):
             async with asyncio.timeout(REMOVAL_TIMEOUT_S):
                 await self._copy_shard(shard)
+                await self._file.save_removals()
 
     async def _answer_checks(self) -> None:
         if not self._is_site_closed():

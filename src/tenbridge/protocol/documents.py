@@ -7,10 +7,12 @@ the first result to every repetition. Unless it holds only one record or item, a
 
 import hashlib
 import zlib
+from typing import Annotated
 
 from msgspec import Struct, msgpack
 
 from tenbridge.protocol.chunk_ids import get_record_id
+from tenbridge.protocol.feature_levels import gate_field
 from tenbridge.protocol.method import Caller, Empty, Method
 from tenbridge.protocol.write_keys import OptionalOrigin
 
@@ -94,6 +96,7 @@ class PutReply(Struct, frozen=True):
     first_revision: int
     linked_indexes: list[int] = []
     needs_split: bool = False
+    has_removed_chunks: Annotated[bool, gate_field(2, is_ignorable=True)] = False
 
 
 class DeleteRequest(Struct, frozen=True):

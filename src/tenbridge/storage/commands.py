@@ -129,6 +129,18 @@ class FinishCleanupsCommand(BaseCommand, tag=68):
     log_index: int
 
 
+class HideRowsCommand(BaseCommand, tag=74):
+    """Makes those of `rows` private that still hold their `ids`, and yields how many were shared.
+
+    Unlike a put, it assigns no row, so the legacy chunks of a record stay as they are.
+    """
+
+    since_level = 2
+
+    rows: list[int]
+    ids: list[bytes]
+
+
 class RecordCasesCommand(BaseCommand, tag=69):
     """Adds an encoded `DeletedCases` to the shard's removals."""
 
@@ -458,6 +470,7 @@ Command = (
     | CompleteLinksCommand
     | FinishCleanupsCommand
     | RecordCasesCommand
+    | HideRowsCommand
     | StoreFeaturesCommand
     | RestoreDocumentsCommand
     | RestoreOriginsCommand

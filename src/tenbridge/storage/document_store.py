@@ -67,7 +67,7 @@ _VALUE = b"m"  # name -> small value
 _RECORD = b"r"  # live row, or one that `put_history.py` retains -> Document
 _ROW_TERM = b"s"  # first row that a term assigned -> that term
 _TOMBSTONE = b"u"  # digest of an id that a delete has named, known or not -> see `legacy_restore/origins.py`
-_PRIVATE_ROWS = b"v"  # first row of a put -> its private rows
+_PRIVATE_ROWS = b"v"  # first row of a put, or of `hide_rows` and "h" -> its private rows
 _DEAD_ROWS = b"x"  # log index -> rows that the entry removed
 
 # From feature level 2 on, a result may have this item before that of its epoch.
@@ -294,9 +294,9 @@ class DocumentStore:
         self._new_values.clear()
         self.pairs.start_entry(self.feature_level)
         self.applied_index, self.applied_term = index, term
-        if self._new_ids or self._dead_rows:
+        if self._new_ids or self._dead_rows or self._private_rows:
             self._table.append_rows(self._new_ids)
-            self._table.mark_private(self._private_rows)
+            self._table.mark_private(self._private_rows, are_published=not self._new_ids)
             self._table.remove_rows(self._dead_rows)
             self.rows, self.shared_rows = self._table.create_snapshots()
             self._new_ids, self._private_rows, self._dead_rows = [], [], []
@@ -350,6 +350,16 @@ class DocumentStore:
         if features:
             self._put_features(range(first_row, first_row + len(ids)), set(live_rows.values()), features)
         return first_row
+
+    def hide_rows(self, rows: list[int]) -> None:
+        """Make the live and shared `rows` private."""
+        for row, record in zip(rows, self.read_stored_records(rows), strict=True):
+            assert record is not None
+            document = msgspec.structs.replace(decode_document(record), private=True)
+            self._batch.put(_RECORD + _pack_number(row), _encode(document))
+        if rows:
+            self._private_rows = rows
+            self._batch.put(_PRIVATE_ROWS + _pack_number(rows[0]) + b"h", _encode(rows))
 
     def read_put_ids(self, first_row: int) -> list[bytes]:
         """Return the ids of the put that starts at `first_row`. An erased id is empty."""

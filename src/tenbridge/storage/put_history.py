@@ -1,26 +1,33 @@
 """When a shard's records were put, and which versions they replaced.
 
 From these, a watch tells a record that starts to match from one that is only rewritten. A replaced version
-keeps its stored rows until an erasure, or until `RETAINED_ROW_COUNT` further rows are assigned. Backups omit
-it, and no command reads it, so replicas may differ.
+keeps its stored rows until an erasure, or until later puts have replaced `PERIOD_COUNT * PERIOD_BYTES`. At
+feature level 1, it keeps them for `RETAINED_ROW_COUNT` further rows. Backups omit it, and no command reads
+it, so replicas may differ.
 """
 
 from collections import defaultdict
+from collections.abc import Sequence
 from itertools import islice
 from typing import NamedTuple
 
 import msgspec
 
 from tenbridge.protocol.chunk_ids import get_record_id
+from tenbridge.protocol.feature_levels import FIRST_LEVEL
 from tenbridge.storage.document_store import DocumentStore
 
 RETAINED_ROW_COUNT = 1 << 17
-# One put in this many rows removes the expired entries, and at most twice as many.
+PERIOD_COUNT, PERIOD_BYTES = 16, 32 * 1024 * 1024
+# Charged for each put and each replaced row, so that the bytes also bound their number.
+ENTRY_BYTES = 64
+# One put in this many rows removes expired entries, for about twice as many rows as were added.
 EXPIRY_INTERVAL_ROWS = 256
 
 _WRITE_TIME = b"T"  # time of a put in milliseconds, its first row -> nothing
 _PUT = b"Y"  # last row of a put -> _Put
 _EXPIRED_ROW = "expired_put_row"
+_PERIODS = "put_periods"  # the bytes of the present period, and the end rows of the earlier ones
 
 
 class _Put(msgspec.Struct, array_like=True, gc=False):
@@ -42,8 +49,14 @@ _encode = msgspec.msgpack.Encoder().encode
 _decode_put = msgspec.msgpack.Decoder(_Put).decode
 
 
-def record_put(store: DocumentStore, ids: list[bytes], surplus_ids: list[bytes], time_ms: int) -> None:
-    """Call it before the put of `ids`, and before the deletion of the chunks `surplus_ids`."""
+def record_put(
+    store: DocumentStore,
+    ids: list[bytes],
+    surplus_ids: list[bytes],
+    time_ms: int,
+    records: Sequence[bytes] = (),
+) -> None:
+    """Call it before the put of `ids` with `records`, and before the deletion of the chunks `surplus_ids`."""
     first_row, stop_row = store.rows.row_count, store.rows.row_count + len(ids)
     replaced_rows: defaultdict[int, list[int]] = defaultdict(list)
     old_rows = store.find_live_rows(old_ids := ids + surplus_ids)
@@ -57,23 +70,35 @@ def record_put(store: DocumentStore, ids: list[bytes], surplus_ids: list[bytes],
     store.write_entry(_WRITE_TIME + time_ms.to_bytes(8) + first_row.to_bytes(8), b"")
     if ids:
         store.write_entry(_PUT + (stop_row - 1).to_bytes(8), _encode(_Put(first_row, time_ms, replaced_rows)))
-    if (
-        first_row > RETAINED_ROW_COUNT
-        and first_row // EXPIRY_INTERVAL_ROWS < stop_row // EXPIRY_INTERVAL_ROWS
-    ):
-        _expire_puts(store, first_row - RETAINED_ROW_COUNT)
+    expired_row = first_row - RETAINED_ROW_COUNT
+    if store.feature_level > FIRST_LEVEL:
+        # Reading the replaced records would slow the put, so their successors' sizes stand in for theirs.
+        sizes = (len(record) for record, row in zip(records, old_rows, strict=False) if row is not None)
+        byte_count = sum(sizes) + ENTRY_BYTES * (1 + len(old_rows) - old_rows.count(None))
+        expired_row = _add_period_bytes(store, byte_count, stop_row)
+    if expired_row > 0 and first_row // EXPIRY_INTERVAL_ROWS < stop_row // EXPIRY_INTERVAL_ROWS:
+        _expire_puts(store, expired_row, 2 * max(EXPIRY_INTERVAL_ROWS, len(ids)))
 
 
-def _expire_puts(store: DocumentStore, stop_row: int) -> None:
-    entries = store.scan_items(_PUT, store.read_value(_EXPIRED_ROW, int, 0).to_bytes(8))
-    expired_row = None
-    for key, value in islice(entries, 2 * EXPIRY_INTERVAL_ROWS):
-        if int.from_bytes(key) >= stop_row:
+def _add_period_bytes(store: DocumentStore, byte_count: int, stop_row: int) -> int:
+    """Return the end of the rows whose puts have expired."""
+    period_bytes, end_rows = store.read_value(_PERIODS, tuple[int, list[int]], (0, []))
+    if (period_bytes := period_bytes + byte_count) >= PERIOD_BYTES:
+        period_bytes, end_rows = 0, [*end_rows[-PERIOD_COUNT:], stop_row]
+    store.write_value(_PERIODS, (period_bytes, end_rows))
+    return end_rows[0] if len(end_rows) > PERIOD_COUNT else 0
+
+
+def _expire_puts(store: DocumentStore, stop_row: int, max_row_count: int) -> None:
+    expired_row, row_count = None, 0
+    for key, value in store.scan_items(_PUT, store.read_value(_EXPIRED_ROW, int, 0).to_bytes(8)):
+        if int.from_bytes(key) >= stop_row or row_count >= max_row_count:
             break
         store.write_entry(_PUT + key, None)
-        for rows in _decode_put(value).replaced_rows.values():
+        put, expired_row = _decode_put(value), int.from_bytes(key) + 1
+        for rows in put.replaced_rows.values():
             store.delete_retained_records(rows)
-        expired_row = int.from_bytes(key) + 1
+        row_count += expired_row - put.first_row
     if expired_row is not None:
         store.write_value(_EXPIRED_ROW, expired_row)
 

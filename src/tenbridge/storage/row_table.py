@@ -82,12 +82,14 @@ class RowTable:
             set_bit_range(self._shared, start, stop)
             self._shared_count += len(ids)
 
-    def mark_private(self, rows: Sequence[int]) -> None:
-        """`rows` must be in no snapshot yet."""
+    def mark_private(self, rows: Sequence[int], *, are_published: bool = False) -> None:
+        """`rows` must be live. Without `are_published`, they must be in no snapshot yet."""
         if not rows:
             return
         if self._shared is None:
             self._shared, self._shared_count = self._liveness.copy(), self._live_count
+        elif are_published:
+            self._shared = _copy_bitmap(self._shared, self.row_count)
         self._shared_count -= _clear_bits(self._shared, rows)
 
     def remove_rows(self, rows: Sequence[int]) -> None:

@@ -54,6 +54,7 @@ from tenbridge.storage.commands import (
     EraseReferencesCommand,
     FenceCommand,
     FinishWitnessRepairCommand,
+    HideRowsCommand,
     ImportEntriesCommand,
     ImportTrainingCommand,
     PutCommand,
@@ -268,6 +269,8 @@ class ShardState:
                 self.store.record_loss(term)
             elif isinstance(command, LinkCommand):
                 apply_link_command(self.store, command)
+            elif isinstance(command, HideRowsCommand):
+                result = self._hide_rows(command)
             elif isinstance(command, RecordCasesCommand):
                 write_removal(self.store, "case", command.content)
             elif isinstance(command, StoreFeaturesCommand):
@@ -419,7 +422,7 @@ class ShardState:
             if command.private_indexes:
                 self.hidden_records.add_ids(command.ids[index] for index in command.private_indexes)
             if isinstance(command, PutRecordsCommand):
-                record_put(self.store, command.ids, surplus_ids, command.time_ms)
+                record_put(self.store, command.ids, surplus_ids, command.time_ms, command.records)
                 prepare_put(self.store, self.control.key_epoch, command, bool(surplus_ids))
             if surplus_ids:
                 self._delete_documents(surplus_ids)
@@ -455,6 +458,20 @@ class ShardState:
             result = self.store.add_pairs(command.pairs, command.is_relevant, command.text_hashes)
         self.store.write_result(self.control.key_epoch, command.key, result, _get_user_digest(command))
         return result
+
+    def _hide_rows(self, command: HideRowsCommand) -> int:
+        ids = {
+            row: document_id
+            for row, document_id, live_row in zip(
+                command.rows, command.ids, self.store.find_live_rows(command.ids), strict=True
+            )
+            if row == live_row and self.store.shared_rows.is_live(row)
+        }
+        self.hidden_records.add_ids(ids.values())
+        record_private_puts(self.store, list(ids.values()))
+        self.store.hide_rows(list(ids))
+        self.access_requests.end_requests(ids.values(), "document_private")
+        return len(ids)
 
     def _answer_repetition(self, command: KeyedCommand | AdminCommand, result: Any) -> object:
         """`result` is stored under the command's key. A repetition changes nothing."""

@@ -13,6 +13,7 @@ from typing import Protocol
 import msgspec
 
 from tenbridge.errors import ConflictError
+from tenbridge.gateway.removal_witness import RemovalCopier
 from tenbridge.gateway.writes.bodies import WriteRequest
 from tenbridge.gateway.writes.pipeline import gather_calls
 from tenbridge.limits import MAX_LOOKUP_IDS
@@ -74,8 +75,11 @@ async def _find_in_shard(
 
 
 class LegacyChunkCleanup:
-    def __init__(self, call_leader: LeaderCaller, shard_count: int, write: WriteRequest) -> None:
+    def __init__(
+        self, call_leader: LeaderCaller, shard_count: int, write: WriteRequest, copy_removals: RemovalCopier
+    ) -> None:
         self._call_leader = call_leader
+        self._copy_removals = copy_removals
         self._shard_count = shard_count
         self._write = write
         self._chunk_counts: dict[str, int] = {}
@@ -116,6 +120,7 @@ class LegacyChunkCleanup:
                 for shard in range(self._shard_count)
             )
             await self._call_shards(DELETE_LEGACY_CHUNKS, {each.shard: each for each in requests})
+            await gather_calls(map(self._copy_removals, range(self._shard_count)))
             whole_ids = [each for each, chunk_count in chunk_counts.items() if chunk_count == 1]
             found_ids = await _find_chunk_ids(
                 self._call_leader, self._shard_count, whole_ids, _may_be_unmarked_chunk

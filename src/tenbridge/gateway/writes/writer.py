@@ -346,7 +346,7 @@ class DocumentWriter:
 
     def _create_cleanup(self, write: WriteRequest) -> LegacyChunkCleanup:
         call_leader = partial(commit_request, self._site, timeout_s=self._delete_timeout_s)
-        return LegacyChunkCleanup(call_leader, self._shard_count, write)
+        return LegacyChunkCleanup(call_leader, self._shard_count, write, self._report_removal)
 
     async def _send_put(
         self,
@@ -371,7 +371,7 @@ class DocumentWriter:
         commit_timeout_s = timeout_s if is_private else WRITE_TIMEOUT_S / 2
         total_timeout_s = max(timeout_s, commit_timeout_s + self._barrier_timeout_s)
         reply = await commit_request(self._site, shard, PUT_DOCUMENTS, request, total_timeout_s)
-        if is_private:
+        if is_private or reply.has_removed_chunks:
             await self._report_removal(shard)
         if reply.linked_indexes:
             # Only a line with `text` can announce legacy chunks.

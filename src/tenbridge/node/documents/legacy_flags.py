@@ -12,6 +12,7 @@ from tenbridge.protocol.document_limits import TRUE_SPELLINGS, find_misplaced_fl
 from tenbridge.protocol.documents import Document
 from tenbridge.protocol.legacy_flags import LegacyFlagReply, LegacyFlagRequest
 from tenbridge.storage.chunk_links import count_legacy_rows
+from tenbridge.storage.commands import HideRowsCommand
 from tenbridge.storage.document_store import DocumentReader
 from tenbridge.storage.rows import RowSnapshot
 from tenbridge.terms.conditions import Scalar, encode_spelling_ranges, select_rows
@@ -22,17 +23,16 @@ MAX_PAGE_ROWS = 256
 _FIELD_NAMES = ("private", "Private", "PRIVATE")
 
 
-async def list_legacy_flags(shards: LocalShards, request: LegacyFlagRequest) -> LegacyFlagReply:
+async def apply_legacy_flags(shards: LocalShards, request: LegacyFlagRequest) -> LegacyFlagReply:
     """Release 0.2.0 saves such a document only with an explicit flag, so its own rows are left out."""
-    replica = shards.get_replica(request.shard)
-    await replica.log.confirm_read()
+    replica = await shards.get_replica(request.shard).confirm_leadership()
     store = replica.state.store
     if not (stop_row := count_legacy_rows(store)):
-        return LegacyFlagReply([], [], None)
+        return LegacyFlagReply(0, None)
     replica.require_writable()
     if not (view := replica.terms.get_view()).is_searchable:
         raise OverloadedError(f"shard={request.shard} is indexing {view.pending_row_count} rows")
-    first_revision, span = store.get_revision(0), range(request.start_row, stop_row)
+    span = range(request.start_row, stop_row)
     documents, next_row = await asyncio.to_thread(
         _read_page, view, replica.shared_rows, replica.open_reader(), span
     )
@@ -42,7 +42,9 @@ async def list_legacy_flags(shards: LocalShards, request: LegacyFlagRequest) -> 
         for row, each in documents.items()
         if not is_chunk_id(each.id) and store.find_row(get_record_chunk_id(each.id, 1)) is None
     ]
-    return LegacyFlagReply([documents[row] for row in rows], [first_revision + row for row in rows], next_row)
+    # An empty barrier covers the rows that an unanswered attempt has hidden.
+    command = HideRowsCommand(rows, [documents[row].id.encode() for row in rows])
+    return LegacyFlagReply(await replica.commit_command(command, barrier=True), next_row)
 
 
 def _read_page(

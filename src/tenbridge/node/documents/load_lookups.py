@@ -8,11 +8,11 @@ import asyncio
 import msgspec
 
 from tenbridge.errors import OverloadedError
-from tenbridge.node.documents.legacy_flags import list_legacy_flags
+from tenbridge.node.documents.legacy_flags import apply_legacy_flags
 from tenbridge.node.documents.listing import list_records
 from tenbridge.node.documents.lookups import register_lookup
 from tenbridge.node.state.shards import LocalShards
-from tenbridge.protocol.legacy_flags import LIST_LEGACY_FLAGS
+from tenbridge.protocol.legacy_flags import APPLY_LEGACY_FLAGS
 from tenbridge.protocol.listing import LIST_RECORDS
 from tenbridge.protocol.load_lookups import (
     COUNT_PRIVATE_DOCUMENTS,
@@ -37,7 +37,7 @@ class LoadLookupService:
         self._shards = shards
         register_lookup(network, shards, COUNT_PRIVATE_DOCUMENTS, self._count_private_documents)
         register_lookup(network, shards, LIST_RECORDS, lambda _, request: list_records(shards, request))
-        network.register(LIST_LEGACY_FLAGS, lambda _, request: list_legacy_flags(shards, request))
+        network.register(APPLY_LEGACY_FLAGS, lambda _, request: apply_legacy_flags(shards, request))
         register_lookup(network, shards, LIST_FILE_DOCUMENTS, self._list_file_documents)
 
     async def _count_private_documents(self, caller: Identity, shard: int) -> int:

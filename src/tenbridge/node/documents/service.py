@@ -193,7 +193,7 @@ class DocumentService:
             # No replica may return what this put, or an unacknowledged earlier write, has hidden.
             await replica.log.propose(b"", barrier=True)
         await finish_pair_updates(replica, command.ids)
-        return PutReply(first_revision, effects.linked_indexes)
+        return PutReply(first_revision, effects.linked_indexes, has_removed_chunks=effects.has_removed_chunks)
 
     async def _commit_bulk_put(self, replica: ShardReplica, request: PutRequest, cost: int) -> _CommittedPut:
         character_count = _count_characters(request.documents)

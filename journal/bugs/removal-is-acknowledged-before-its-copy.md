@@ -1,0 +1,15 @@
+# A restored site reopened although acknowledged removals were undone
+
+**Found by** a tester of faults under load, in two ways. Each needs the loss of all nodes' disks.
+
+1. A put with fewer chunks was acknowledged up to a second before the gateway copied its removal. So was the deletion of legacy chunks.
+2. The gateway's file was never synced between checkpoints. After a power loss it lacked the last deletes.
+
+In both cases `policy reopen` succeeded, and another bank found the removed text.
+
+**Fix.** A put's reply says whether it has removed chunks, and the gateway then copies the shard's removals, as it does after deleting legacy chunks.
+It commits them with `synchronous = FULL` before it answers. Concurrent writes share a transaction.
+
+**Cost.** One fsync at the gateway in each delete, private put and shortening put, and one more field in a put's reply. A gateway whose disk takes over a second answers without waiting for it, as when the shard does not list its removals.
+
+**Tests.** `test_removal_is_in_the_gateways_file_before_its_acknowledgement` and `test_every_transaction_of_the_gateways_file_is_synced`.
