@@ -13,6 +13,7 @@ from tenbridge.terms.names import encode_names, match_names
 from tests.index.support import IndexedShards, create_vectors, normalize_rows
 from tests.known_issues.support import SETTINGS, SINGLE_NODE, KnownIssueError, detect_known_issue
 from tests.terms.support import TermShard
+from tests.terms.test_possible_names import classify_name
 from tests.terms.test_readings import HIT, MISS, classify_term
 from tests.training.test_vocabulary import create_random_words
 
@@ -23,23 +24,6 @@ def test_largest_record_of_numbers_is_indexed_in_steps_of_bounded_cost(tmp_path)
     shard.put_documents([Document(get_record_chunk_id("a", index), text) for index in range(32)])
     with detect_known_issue():
         assert shard.terms.count_backlog_bytes() <= MAX_NODE_BACKLOG_BYTES + MAX_ENTRY_COST
-
-
-@pytest.mark.xfail(reason="any word may be a title, or a further name", raises=AssertionError, strict=True)
-@pytest.mark.parametrize(
-    ("name", "text"),
-    [("Barrister Ngozi Eze", "Ngozi Eze"), ("POPESCU ION VASILE", "CREDIT POPESCU ION RENT")],
-)
-def test_name_matches_without_an_outer_word(name, text):
-    assert match_names(text, encode_names([name]))[0]
-
-
-@pytest.mark.xfail(reason="names have no possible matches", raises=AssertionError, strict=True)
-@pytest.mark.parametrize(
-    ("name", "text"), [("Maria Rossi", "M. Rossi"), ("Robert Finch", "Bob Finch"), ("Li Xiuying", "李秀英")]
-)
-def test_name_matches_an_initial_a_nickname_or_another_script(name, text):
-    assert match_names(text, encode_names([name]))[0]
 
 
 @pytest.mark.xfail(reason="only some suffixes have keys", raises=AssertionError, strict=True)
@@ -53,10 +37,10 @@ def test_account_inside_a_longer_number_is_a_hit_or_a_possible_match(term, text)
 @pytest.mark.xfail(reason="only spellings of the given words match", raises=AssertionError, strict=True)
 @pytest.mark.parametrize(
     ("name", "text"),
-    [("Robert Okafor", "Bob Okafor"), ("Maria Rossi", "M. Rossi"), ("Ivan Petrov", "Иван Петров")],
+    [("Robert Okafor", "Bob Okafor"), ("Ivan Petrov", "Иван Петров"), ("Li Xiuying", "李秀英")],
 )
-def test_name_matches_its_nickname_initial_or_transliteration(name, text):
-    assert match_names(text, encode_names([name]))[0]
+def test_nickname_or_transliteration_is_a_hit_or_a_possible_match(tmp_path, name, text):
+    assert classify_name(TermShard(tmp_path), name, text) != "miss"
 
 
 @pytest.mark.xfail(reason="calibration sees too few such rows", raises=KnownIssueError, strict=True)

@@ -149,9 +149,17 @@ def test_uuid_is_found_as_a_whole_under_few_keys(shard):
 
 
 def test_metadata_without_identifiers_has_no_identifier_keys(shard):
-    metadata = {"kind": "money mule", "amount": 9500.25, "fee": "9,500.25", "opened": "2024-03-31", "n": 7}
+    metadata = {"kind": "mule", "amount": 9500.25, "fee": "9,500.25", "opened": "2024-03-31", "n": 7}
     shard.put_text("", metadata)
     assert count_keys(shard) == len(metadata)
+
+
+@pytest.mark.parametrize(
+    ("value", "pair_count"), [("money mule", 1), ("The funds of this client left in May", 0)]
+)
+def test_only_a_possible_name_in_metadata_has_keys_for_its_words(shard, value, pair_count):
+    shard.put_text("", {"note": value})
+    assert count_keys(shard) == 1 + pair_count
 
 
 @pytest.mark.parametrize("term", ["mule", "money mule", f"mule account {ACCOUNT}", "$500", "$1,250,000.00"])

@@ -315,6 +315,17 @@ def test_screening_fails_for_a_possible_match_and_names_its_row(cluster, tmp_pat
     assert line in diagnostics and line.startswith("NOTICE: row 3: ") and "may hold '99887766554'" in line
 
 
+def test_screening_fails_for_a_name_that_a_document_has_with_an_initial(cluster, tmp_path):
+    loader = cluster.create_client(SITES[-1], "loader")
+    loader.put_document("initial", "Paid to Q. Abernathy")
+    try:
+        content = "full_name,account_no\nNobody Known,\nQuentin Abernathy,\n"
+        matches, diagnostics = run_screen(cluster, tmp_path, content=content, expected_exit_code=1)
+    finally:
+        loader.delete_document("initial")
+    assert not matches and f"NOTICE: row 2: At {SITES[-1]}, a further document may hold" in diagnostics
+
+
 @pytest.mark.parametrize("content", ["", "full_name,account_no\n"])
 def test_screening_fails_without_rows_and_removes_the_earlier_output(cluster, tmp_path, content):
     assert run_screen(cluster, tmp_path)[0]

@@ -200,8 +200,8 @@ class BatchHits(Struct, frozen=True, array_like=True, gc=False):
     until it is reopened.
 
     `has_possible_holders` says for each query whether a further document has one of its
-    `possible_identifiers`. `possible_conditions` has the indexes, among the selection's phrases, clauses and
-    identifiers, of those that a document satisfies only in another reading.
+    `possible_identifiers`. `possible_conditions` has the indexes, among the selection's phrases, clauses,
+    identifiers and names, of those that a document satisfies only in another reading.
 
     `subject_matches` is keyed by the hits' ids. `is_exhaustive` stays false, because it makes the cursors of
     release 0.2.0 drop hits.

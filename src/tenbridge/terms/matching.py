@@ -21,6 +21,8 @@ from tenbridge.terms.conditions import (
     select_phrase_rows,
     select_rows,
 )
+from tenbridge.terms.names import select_name_rows
+from tenbridge.terms.possible_names import derive_possible_names
 from tenbridge.terms.release import release_document
 from tenbridge.terms.row_sets import ShardRow as ShardRow
 from tenbridge.terms.row_sets import Snapshots as Snapshots
@@ -40,6 +42,8 @@ Term = tuple[int, ...]
 
 # A notice is worth no long scan. If this many candidates leave it undecided, the match counts as possible.
 MAX_PROBE_READ_COUNT = 1_000
+# The least part of those reads that each name of a search gets.
+MIN_NAME_READ_COUNT = 100
 # Reading and verifying one document costs about as much as the word sequences of this many rows.
 NARROWED_ROWS_PER_READ = 1_000
 MIN_REJECTIONS_BEFORE_NARROWING, MAX_REJECTIONS_BEFORE_NARROWING = 64, 4_000
@@ -50,8 +54,8 @@ _decode_metadata = msgspec.json.Decoder(dict, float_hook=str).decode
 class RowMatcher:
     """Serves one scan of `snapshots`. `released_fields` is None if the caller sees every field.
 
-    `possible_conditions` collects the indexes, among the selection's phrases, clauses and identifiers, of the
-    conditions that some row satisfies only in another reading.
+    `possible_conditions` collects the indexes, among the selection's phrases, clauses, identifiers and names,
+    of the conditions that some row satisfies only in another reading.
     """
 
     def __init__(
@@ -61,8 +65,13 @@ class RowMatcher:
         views: Mapping[int, TermView],
         readers: Mapping[int, RowReader],
         released_fields: frozenset[str] | None,
+        *,
+        finds_possible_names: bool = False,
     ) -> None:
         self.selection = selection
+        self._finds_possible_names = finds_possible_names and bool(selection.names)
+        self._first_name_index = len(selection.phrases) + len(selection.clauses) + len(selection.identifiers)
+        self._candidates: Snapshots = {}
         self.possible_conditions: set[int] = set()
         self._snapshots = snapshots
         self._views = views
@@ -90,6 +99,7 @@ class RowMatcher:
         for term in self.selection.excluded_phrases:
             if not is_single_key(term):
                 self._exclusion_rows[term] = yield from self._narrow_rows(rows, _encode_terms([term]))
+        self._candidates = rows
         return rows
 
     def select_holders(self, snapshots: Snapshots, hashes: Sequence[int]) -> Steps[Snapshots]:
@@ -115,7 +125,10 @@ class RowMatcher:
 
     def verify_terms(self, shard_row: ShardRow, document: Document) -> bool:
         """Return whether a candidate is a hit, and record the terms that it may contain."""
-        if self.subjects is not None and not self.subjects.verify_row(shard_row, document):
+        has_subject = self.subjects is None or self.subjects.verify_row(shard_row, document)
+        if self._finds_possible_names:
+            self._record_possible_names(shard_row, document)
+        if not has_subject:
             return False
         for term, rows in self._exclusion_rows.items():
             if has_row(rows, shard_row) and self._contains_terms(shard_row, document, [term]):
@@ -147,6 +160,12 @@ class RowMatcher:
             if (yield from self._has_match(rows, selection.phrases)):
                 self.possible_conditions.add(first_index + index)
             yield
+        if self._finds_possible_names and self._eligible_rows:
+            # `verify_terms` has judged the candidates that were read, and a later page reads the others.
+            rows = subtract_rows(self._eligible_rows, self._candidates)
+            yield from self._probe_names(
+                rows, derive_possible_names(selection.names).indexes, MAX_PROBE_READ_COUNT
+            )
         # Every filter on a text has a possible clause, which seldom selects a row.
         has_readings = selection.possible_phrases or (
             any(selection.possible_clauses)
@@ -171,6 +190,47 @@ class RowMatcher:
             exact_rows = yield from self._narrow_rows(rows, ranges)
             if (yield from self._has_match(subtract_rows(rows, exact_rows), terms)):
                 self.possible_conditions.add(index)
+
+    def _probe_names(self, snapshots: Snapshots, indexes: list[int], max_read_count: int) -> Steps[None]:
+        """Too many candidates are divided by name, so that a common name leaves no other one undecided."""
+        names, found_conditions = derive_possible_names(self.selection.names), self.possible_conditions
+        if not (
+            indexes := [each for each in indexes if self._first_name_index + each not in found_conditions]
+        ):
+            return
+        table, ranges, candidates = names.encode_table(indexes), names.encode_metadata_ranges(indexes), {}
+        for shard, rows in snapshots.items():
+            view = self._views[shard]
+            holders = select_rows(view, rows, ranges, self._released_fields) if ranges else None
+            name_rows = select_name_rows(view, rows, table)
+            if name_rows and len(indexes) == 1 and name_rows.live_count * len(snapshots) > max_read_count:
+                # Most texts have the words "a", "I" and "s", which are initials too.
+                name_rows = select_phrase_rows(view, name_rows, names.encode_adjacent_words(indexes[0]))
+            if selected_rows := unite_rows(name_rows, holders):
+                candidates[shard] = selected_rows
+            yield
+        if count_live_rows(candidates) > max_read_count and (middle := len(indexes) // 2):
+            for half in (indexes[:middle], indexes[middle:]):
+                yield from self._probe_names(candidates, half, max(max_read_count // 2, MIN_NAME_READ_COUNT))
+            return
+        conditions = {self._first_name_index + each for each in indexes}
+        for read_count, (shard, row) in enumerate(list_live_rows(candidates)):
+            if read_count == max_read_count:
+                found_conditions |= conditions
+            if conditions <= found_conditions:
+                return
+            self._record_possible_names((shard, row), self._readers[shard].read_documents([row])[0])
+            yield
+
+    def _record_possible_names(self, shard_row: ShardRow, document: Document) -> None:
+        assert self.subjects is not None
+        fields = self._released_fields
+        metadata = (document if fields is None else release_document(document, fields)).metadata
+        names = derive_possible_names(self.selection.names)
+        indexes = names.find_matches(document.text, _join_values(_decode_metadata(metadata).values()))
+        indexes = {each for each in indexes if not self.subjects.has_name(shard_row, each)}
+        if indexes and self._contains_terms(shard_row, document, self.selection.phrases):
+            self.possible_conditions.update(self._first_name_index + each for each in indexes)
 
     def _remove_excluded_words(self, snapshots: Snapshots) -> Steps[Snapshots]:
         if ranges := b"".join(_encode_terms(list(filter(is_single_key, self.selection.excluded_phrases)))):

@@ -41,7 +41,7 @@ _NOTE = re.compile(r'\([^()]*\)|\[[^\[\]]*\]|"[^"]*"|\u201c[^\u201c\u201d]*\u201
 _BIRTH_NAME = re.compile(r"[\s(](?:n[eé]e|geb\.?|geborene)\s([^()]+)\)?", re.IGNORECASE)
 _NAME_SEPARATOR = re.compile(
     r"[;|\n\u3001\uff1b]|[\s,(](?:a\.?k\.?a|d\.?b\.?a|f\.?k\.?a|[adf]/[bk]/a|t/a|[cdsw]/o|alias|formerly"
-    r"|trading as)[.:]?\s",
+    r"""|trading as)[.:]?\s|['"], ?['"]""",
     re.IGNORECASE,
 )
 # Initials such as "S. A." are one token, and "Dipl.-Ing." is two.
@@ -49,6 +49,8 @@ _TOKEN = re.compile(
     r"and/or|[eu]/o\b|(?:[^\W\d_]\b[./]? ?)+[^\W\d_](?![\w'\u2019-])\.?|[,&+/]|[^\s,&+/.]+\.?", re.IGNORECASE
 )
 _UMLAUTS = str.maketrans({"ä": "ae", "ö": "oe", "ü": "ue", "ø": "oe", "å": "aa"})
+# Many records write "de la" or "van der" as one word.
+_SPLIT_PARTICLE = re.compile(r"\b(de|van) (?=(?:la|las|los|de|den|der) )", re.IGNORECASE)
 _DIGRAPH = re.compile(r"(?<=[aou])e")
 # Twice the words that a name may have.
 _MAX_TOKENS = 62
@@ -171,6 +173,8 @@ def _read_list(tokens: list[str]) -> Iterator[Reading]:
 def _read_person(tokens: list[str], flags: ReadingFlag = _NO_FLAGS) -> Iterator[Reading]:
     tokens = _strip_affixes(tokens)
     yield Reading(" ".join(tokens), flags)
+    if (joined := _SPLIT_PARTICLE.sub(r"\1", text := " ".join(tokens))) != text:
+        yield Reading(joined, flags)
     if "," not in tokens and _count_words(tokens[1:]) >= 2 and _is_initials(tokens[0]):
         yield from _read_person(tokens[1:], flags)
 

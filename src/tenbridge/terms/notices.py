@@ -35,6 +35,10 @@ _SPELLING_HINT = (
     "a phone number with '+' and its country code, an account as its whole IBAN or alone, "
     "an amount without its currency, or a date in words or digits."
 )
+_NAME_HINT = (
+    "Search it with an initial, without its first or last word, or by its family name alone, "
+    "and filter on the metadata fields that hold names."
+)
 _MAX_QUOTED_IDENTIFIERS = 5
 # Any space or symbol, except one "-", "_" or "." inside a word.
 _VALUE_SYMBOL = re.compile(r"[^\w.-]|(?<![^\W_])[-_.]|[-_.]$")
@@ -131,6 +135,7 @@ def explain_possible_matches(
         f"may hold {identifier!r} in another form. {_create_hint(respell_identifier(identifier))}"
         for identifier in request.identifiers or ()
     ]
+    causes += [f"may hold {name!r} in another form. {_NAME_HINT}" for name in request.names or ()]
     for index, cause in enumerate(causes):
         if sites := [site for site, indexes in possible_conditions.items() if index in indexes]:
             yield _create_possible_match(sites, cause)

@@ -114,7 +114,12 @@ class ShardScan:
             block = yield from self._search_index(self.snapshots, batch, batch.limits)
             return BatchHits(block)
         matcher = RowMatcher(
-            selection or _ALL_ROWS, self.snapshots, self.views, self.readers, self.released_fields
+            selection or _ALL_ROWS,
+            self.snapshots,
+            self.views,
+            self.readers,
+            self.released_fields,
+            finds_possible_names=True,
         )
         candidates = yield from matcher.select_candidates()
         block = yield from self._rank_rows(matcher, candidates, batch, matcher.selection.listed_hits)

@@ -55,6 +55,10 @@ class SubjectMatcher:
             return True
         return has_row(self._holders, shard_row)
 
+    def has_name(self, shard_row: ShardRow, index: int) -> bool:
+        """Return whether `verify_row` has found the name with `index` in that row."""
+        return any(self._name_matches.get(shard_row, b"")[index : index + 1])
+
     def describe_hits(self, shard_rows: Sequence[ShardRow]) -> Steps[list[SubjectMatches]]:
         """The rows are distinct candidates. With names, `verify_row` has accepted them."""
         held_rows = [shard_row for shard_row in shard_rows if has_row(self._holders, shard_row)]
