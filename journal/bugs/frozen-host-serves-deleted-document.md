@@ -10,13 +10,14 @@ Their network returned 1 s after they resumed. In 5 of 5 trials, all 24 searches
 **Wrong guess.** This page first concluded that only a probe of a majority for every search could help, which gives up leases. But only a caller of the own site can share the host,
 and the node needs only another host's clock, not the state of each shard.
 
-**Fix.** Before a search of its own site, a node that holds a lease waits for a peer's answer to one probe, of one shard. That answer carries the peer's clock, which revokes all leases after a pause.
+**Fix.** Before it answers a search of its own site, a node that holds a lease waits for a peer's answer to one probe, of one shard. That answer carries the peer's clock, which revokes all leases after a pause.
 Concurrent searches share the probe. It is the existing probe, so it also works beside release 0.2.0.
 
 **Rejected,** by reasoning:
 
 - `confirm_read` on every shard. It sends eight times the probes, and waits until the writes in flight are applied, so a slow disk would delay searches.
 - Probing during the scan. It hides the round trip, but needs a second scan whenever a new caller's first request revokes the leases. The own site is also the nearest, so the search waits for others anyway.
+  That was wrong for a saturated site, and the probe [now overlaps the scan](planned-restart-fails-searches.md).
 
 **Cost.** One round trip within the site per own search, and a second if other nodes hold some of the shards. The [measured median](../cost-of-the-first-fixes.md) rose by 0.1 ms, within the runs' range. Other banks' searches are unchanged. A node that is cut off from both peers
 stops answering its own site at once, instead of after its lease.

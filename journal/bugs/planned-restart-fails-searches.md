@@ -17,9 +17,10 @@ That is the likely cause; the run has no trace of the round. In simulated time, 
 **Fixes.**
 
 - One node that serves restarts at a time. Nodes without shards still start together, and a restart that replaces a dead node does not wait.
+- The probe runs during the scan, and only the reply waits for it.
 - A stopping node refuses new searches, and gives the running ones up to 5 s. Callers then avoid it.
 - A sample is paced at no less than 8 MiB/s, like a model's download. The simulated one now takes 0.24 s at most.
 
 **Cost.** A resize restarts its nodes in turn: each took 7 to 15 s in that run. The fixes were not run at that size.
 
-**Tests.** `test_one_serving_node_restarts_at_a_time`, `test_stopping_node_answers_its_running_search`, `test_draining_refuses_new_calls_and_awaits_the_running_ones` and `test_copies_of_a_move_do_not_delay_a_sample`.
+**Tests.** `test_one_serving_node_restarts_at_a_time`, `test_stopping_node_answers_its_running_search`, `test_draining_refuses_new_calls_and_awaits_the_running_ones`, `tests/search/test_clock_check.py` and `test_copies_of_a_move_do_not_delay_a_sample`.

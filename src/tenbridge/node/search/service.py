@@ -16,7 +16,7 @@ from tenbridge.index.hits import clear_hit_rows
 from tenbridge.loop_lag import LoopLagMeter
 from tenbridge.node.search.auditing import AuditedSearch, record_foreign_batch
 from tenbridge.node.search.backups import BackupRequests
-from tenbridge.node.search.clock_check import StartSearch, start_after_clock_check
+from tenbridge.node.search.clock_check import SendReply, StartSearch, start_with_clock_check
 from tenbridge.node.search.local import LocalSearcher
 from tenbridge.node.search.merging import append_empty_queries
 from tenbridge.node.search.readiness import ReadinessMonitor
@@ -147,14 +147,16 @@ class SearchService:
         if batch.options.checks_readiness and self._is_refusing(call.caller.site):
             call.on_cancel = self._send_refusal(call, request, send_reply)
         else:
-            start = partial(self._start_search, call, request, routes, batch, None, send_reply)
-            self._start_own_search(call, batch, start)
+            start = partial(self._start_search, call, request, routes, batch, None)
+            self._start_own_search(call, batch, start, send_reply)
 
-    def _start_own_search(self, call: IncomingCall, batch: QueryBatch, start: StartSearch) -> None:
+    def _start_own_search(
+        self, call: IncomingCall, batch: QueryBatch, start: StartSearch, send_reply: SendReply
+    ) -> None:
         if batch.limits:
-            start_after_clock_check(self._shards, call, start)
+            start_with_clock_check(self._shards, call, start, send_reply)
         else:
-            call.on_cancel = start()
+            call.on_cancel = start(send_reply)
 
     def _search_for_member(self, call: IncomingCall, request: SiteRequest, routes: ShardRoutes) -> None:
         # A batch that cannot be recorded uses none of the quota.
@@ -216,11 +218,11 @@ class SearchService:
         self._count_request()
         if not request.shards or not self._shards.replicas.keys() >= set(request.shards):
             raise InvalidRequestError(f"this node does not host shards={request.shards}")
-        start = partial(self._searcher.start_search, request, call.deadline, call.reply)
+        start = partial(self._searcher.start_search, request, call.deadline)
         if request.policy_revision is None:
-            self._start_own_search(call, request.batch, start)
+            self._start_own_search(call, request.batch, start, call.reply)
         else:
-            call.on_cancel = start()
+            call.on_cancel = start(call.reply)
 
     def _find_newer_record(self, request: SiteRequest) -> Signed | None:
         """The gateway's site may have missed a change of the members, which keeps the active version."""
