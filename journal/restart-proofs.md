@@ -32,7 +32,7 @@ A move's restart first waits, for up to 10 s after the start, until the replicas
 **On disk,** it holds *tokens*. A node issues a new token to each process of a peer, and tells that process, and only that one, the previous token.
 
 1. A recovery request also counts as a new process. So a full exchange uses up the tokens of both voters.
-2. The record names both voters and a *witness*: the first other node of the site that answers at the stop, such as a spare. A voter and the witness confirm it.
+2. The record names both voters and a *witness*: the first other node of the site that answers at the stop, such as a spare, or else a gateway. A voter and the witness confirm it.
    Any two such sets, or one and a full exchange, share a node, so it is confirmed at most once.
 3. If only one voter answers at the stop, or there is no witness, the record names one voter, who confirms it alone.
 4. A change of the configuration discards the tokens, and a record needs the issuer's configuration to be its own, with at most three participants. No change can then bypass both.
@@ -44,20 +44,20 @@ All this needs feature level 2: after a downgrade, an earlier release would leav
 
 ## Checks
 
-`shard_log_stop_records.py` adds both kinds of restart to the membership simulation, with sites of up to six nodes, and old disks that often hold a record.
+`shard_log_stop_records.py` adds both kinds of restart to the membership simulation, with sites of up to six nodes, and old disks that often hold a record. A gateway runs the code of a node without a replica, which stands for it there.
 Seeds 0 to 6,399 passed. They confirmed 24,852 records, omitted a silent voter 7,109 times, and damaged a disk about 49,000 times.
 `test_stop_records.py` has a scenario for each rule and each unsafe option, which loses a write only with the mutation.
 
 ## Cost
 
-One small message per voter and heartbeat, within the probe's payload. A stop waits for one round trip, or 0.5 s if a connected voter is silent, and writes one file.
+One small message per voter and heartbeat, within the probe's payload. One call per gateway, node and 5 s. A stop waits for one round trip, or 2 s if a connected voter is silent, and writes one file.
 The shard pauses from the death until 0.9 s after the start.
 
 ## What still stops a shard
 
 - **A crash within 15 s of another replica's death.** A and B commit an entry, A dies, and B's host returns to a snapshot from just before it. B and C, and every file of theirs, are then as if the entry had
   never existed. Only a third machine that learns of each commit could tell, which is a third acknowledgement.
-- **In a site of three nodes, the death of the one confirming voter,** and two restarts at once beside a dead node. There is no witness, and the rejected options above are the alternatives.
+- **A death during a restart, or before two at once, if the witness stops too** or there is none. A gateway on the dead voter's host is such a case. The rejected options above are the alternatives.
 - **The death of one of two voters, although the demoted replica is back.** We let the surviving leader promote the learner by itself: `promote_learner_without_a_quorum`. One old disk then loses a write.
   The other voter was only cut off, and returns when the leader's disk is rolled back. Both then see what they see after a crash beside a dead learner, from which they must recover: that is the purpose of the demotion.
   So each such recovery would have to ask a fourth node, with a durable promise for a shard that it does not host. That node's absence would then stop the shard instead, so it was not built.

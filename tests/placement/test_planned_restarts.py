@@ -21,10 +21,13 @@ VOTERS = list_nodes(0, 1, 2)
 
 
 @pytest.fixture
-def cluster(start_cluster):
+def cluster(start_cluster, request):
     # No voter is demoted during a test.
     cluster = start_cluster(
-        settings=SETTINGS | {"lease_duration_s": 10}, sites=1, shards=4, spares_per_site=1
+        settings=SETTINGS | {"lease_duration_s": 10},
+        sites=1,
+        shards=4,
+        spares_per_site=getattr(request, "param", 1),
     )
     put_texts(cluster, TEXTS)
     wait_until(
@@ -80,6 +83,7 @@ def test_sigterm_ends_a_node_that_a_move_restarts(cluster):
     wait_until(lambda: name not in cluster.list_running(), 60)
 
 
+@pytest.mark.parametrize("cluster", [0, 1], indirect=True, ids=["gateway", "spare"])
 def test_clean_restarts_survive_the_death_of_either_voter(cluster):
     stopped_name, *names = VOTERS
     record_file = Path(cluster.get_process(stopped_name).data_directory, RECORD_FILE)

@@ -128,7 +128,8 @@ class SimulatedNode:
     def _answer_as_witness(self, sender, request):
         if self._witness_tokens is None:
             self._witness_tokens = RestartTokens(request.group, self.name, self.random.getrandbits(62))
-        self.cluster.send_messages(self.name, self._witness_tokens.answer_request(sender, request))
+        if (reply := self._witness_tokens.answer_request(sender, request)) is not None:
+            self.cluster.send_messages(self.name, [(sender, reply)])
 
     def schedule_event(self, delay_s, handler, *arguments):
         """Call `handler` in this process, unless it has crashed by then."""

@@ -90,7 +90,7 @@ def test_replicas_restart_in_turn_while_one_is_dead(spare_count):
 
 
 @pytest.mark.xfail(reason="the death looks like a partition", raises=GuaranteeViolationError, strict=True)
-def test_shard_of_a_site_with_three_nodes_survives_the_death_of_the_issuer():
+def test_shard_without_a_witness_survives_the_death_of_the_issuer():
     cluster, _, follower, _ = start_site(spare_count=0)
     stop_after_poll(cluster, follower)
     (issuer_name,) = follower.disk.stop_record.voter_tokens
@@ -99,7 +99,7 @@ def test_shard_of_a_site_with_three_nodes_survives_the_death_of_the_issuer():
 
 
 @pytest.mark.xfail(reason="both disks may be old ones", raises=GuaranteeViolationError, strict=True)
-def test_two_replicas_of_a_site_with_three_nodes_restart_at_once_beside_a_dead_one():
+def test_two_replicas_without_a_witness_restart_at_once_beside_a_dead_one():
     cluster, dead_node, *nodes = start_site(spare_count=0)
     cluster.kill(dead_node)
     cluster.run_for(1)

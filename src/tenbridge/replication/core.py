@@ -322,7 +322,8 @@ class ReplicaCore:
             if self.recovery.add_reply(sender, message):
                 self._finish_recovery_round(now)
         elif isinstance(message, TokenRequest):
-            self._outbox += self.tokens.answer_request(sender, message)
+            if (reply := self.tokens.answer_request(sender, message)) is not None:
+                self._outbox.append((sender, reply))
         elif isinstance(message, TokenReply):
             self.tokens.receive_reply(sender, message)
             self.recovery.is_disk_confirmed |= self.tokens.is_record_confirmed()
@@ -421,6 +422,7 @@ class ReplicaCore:
                 self.leadership.reset_follower(sender, now)
             self.report_disconnect(sender, now)
             self._election.report_restart()
+            self.tokens.send_requests(self._outbox)
             if sender in self.recovery.get_awaited_peers():
                 self._outbox.append((sender, self.recovery.create_request()))
         reply = self._create_recovery_reply(request.nonce)

@@ -182,8 +182,8 @@ class ReplicationHost:
         if isinstance(message, TokenRequest):
             if (group := message.group) not in self._witness_tokens:
                 self._witness_tokens[group] = RestartTokens(group, self._node_name, secrets.randbits(62))
-            for peer, token_reply in self._witness_tokens[group].answer_request(sender, message):
-                self.send(peer, token_reply)
+            if (token_reply := self._witness_tokens[group].answer_request(sender, message)) is not None:
+                self.send(sender, token_reply)
         elif (reply := answer_without_replica(message)) is not None:
             if isinstance(message, RecoveryRequest):
                 self.on_missing_replica(sender)

@@ -10,9 +10,17 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from tenbridge.protocol.configuration import Configuration
+from tenbridge.protocol.method import Caller, Method
 from tenbridge.replication.messages import Outbox, Position, TokenReply, TokenRequest
 
 NO_TOKEN = 0
+
+# A node cannot call a gateway. So the gateway's call has the replies, and the node answers with requests:
+# at once if it has no token yet or is stopping, and otherwise after this time.
+TOKEN_EXCHANGE_WAIT_S = 5.0
+EXCHANGE_TOKENS = Method(
+    "exchange_tokens", list[TokenReply], list[TokenRequest], Caller.OWN_GATEWAY, since_level=2
+)
 
 
 class IssuedToken(Struct, frozen=True):
@@ -33,8 +41,8 @@ class StopRecord(Struct, frozen=True):
     """The state of a replica after its last message.
 
     A record on disk may have been rolled back with the disk, so the issuers of `voter_tokens` and
-    `witness_tokens` must confirm it. The latter has at most one entry, of a node that is no voter. A record
-    without tokens passes from a process to its successor through `execv`, and never reaches a disk.
+    `witness_tokens` must confirm it. The latter has at most one entry, of a process that is no voter.
+    A record without tokens passes from a process to its successor through `execv`, and never reaches a disk.
     """
 
     since_level = 2
@@ -48,7 +56,7 @@ class StopRecord(Struct, frozen=True):
 
 
 class RestartTokens:
-    """Both sides of one group's token exchange at one node, which need not have a replica.
+    """Both sides of one group's token exchange in one process, which need not have a replica.
 
     A node issues a new token to each process of a peer. It returns the previous one to that process only, so
     it confirms a record at most once, and only if no other process has contacted it since.
@@ -102,11 +110,11 @@ class RestartTokens:
             self._restored_peers.discard(peer)
         return issued
 
-    def answer_request(self, sender: str, request: TokenRequest) -> Outbox:
+    def answer_request(self, sender: str, request: TokenRequest) -> TokenReply | None:
         issued = self.observe_process(sender, request.incarnation)
         if issued.token == request.known_token:
-            return []
-        reply = TokenReply(
+            return None
+        return TokenReply(
             self._group,
             self._incarnation,
             request.incarnation,
@@ -115,7 +123,6 @@ class RestartTokens:
             issued.is_restored,
             self._configuration,
         )
-        return [(sender, reply)]
 
     # The replica that stops and starts
 
@@ -125,7 +132,10 @@ class RestartTokens:
             witnesses = self._record.witness_tokens.keys() - self._replies.keys() if self._record else ()
             for peer in (*self._list_voter_peers(), *witnesses):
                 known_token = self._replies[peer].token if peer in self._replies else NO_TOKEN
-                outbox.append((peer, TokenRequest(self._group, self._incarnation, known_token)))
+                outbox.append((peer, self.create_request(known_token)))
+
+    def create_request(self, known_token: int = NO_TOKEN) -> TokenRequest:
+        return TokenRequest(self._group, self._incarnation, known_token)
 
     def receive_reply(self, sender: str, reply: TokenReply) -> None:
         if reply.recipient_incarnation == self._incarnation:
@@ -151,7 +161,7 @@ class RestartTokens:
     def poll_nodes(self, names: Sequence[str]) -> Outbox:
         """Before a stop, find out which of the site's other nodes answer."""
         self._responsive_names = []
-        return [(name, TokenRequest(self._group, self._incarnation, NO_TOKEN)) for name in names]
+        return [(name, self.create_request()) for name in names]
 
     def is_poll_complete(self, names: Sequence[str]) -> bool:
         """Return whether the voters among `names` have answered, and one of the others if there is any."""

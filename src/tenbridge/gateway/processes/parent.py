@@ -28,6 +28,7 @@ from tenbridge.gateway.processes.pool import (
     compute_process_count,
 )
 from tenbridge.gateway.removal_witness import RemovalWitness
+from tenbridge.gateway.restart_tokens import start_token_exchanges
 from tenbridge.gateway.site_id import SiteIdWitness
 from tenbridge.gateway.watches.poller import WatchPoller
 from tenbridge.gateway.watches.webhook import WebhookSender
@@ -76,6 +77,7 @@ class ParentGateway(GatewayProcess):
         self._slots.start(self.tasks)
         AuditCopier(self.audit, self.site, self.tasks)
         start_software_reports(self.site, level_file, self.tasks)
+        start_token_exchanges(self.site, config.name, self.tasks)
         SiteIdWitness(config.data_directory, self.site, self.tasks)
         self._policy_witness = PolicyWitness(config.data_directory, self.site, self.tasks)
         positions = PositionWitness(config.data_directory, self.site, self._policy_witness, self.tasks)

@@ -5,12 +5,17 @@ import logging
 import os
 import signal
 import sys
+from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 import msgspec
 
+from tenbridge.clock import read_clock
 from tenbridge.files import sync_path
 from tenbridge.node.state.shards import LocalShards
+from tenbridge.protocol.method import Identity
+from tenbridge.protocol.placement import MOVABLE_REPLICA_COUNT
 from tenbridge.protocol.search import (
     PING_SEARCH,
     SEARCH_SHARDS,
@@ -18,7 +23,8 @@ from tenbridge.protocol.search import (
     SEARCH_SITE,
     SEARCH_SITE_BULK,
 )
-from tenbridge.replication.stop_records import StopRecord
+from tenbridge.replication.messages import TokenReply, TokenRequest, encode_messages
+from tenbridge.replication.stop_records import EXCHANGE_TOKENS, TOKEN_EXCHANGE_WAIT_S, StopRecord
 from tenbridge.storage.feature_level import FeatureLevelFile
 from tenbridge.storage.state_file import StateFile
 from tenbridge.transport.network import Network
@@ -28,7 +34,7 @@ logger = logging.getLogger(__name__)
 RECORD_FILE = "stop-records"
 RECORD_VARIABLE = "_TENBRIDGE_STOP_RECORDS"
 DRAIN_TIMEOUT_S = 5.0
-POLL_TIMEOUT_S = 0.5
+POLL_TIMEOUT_S = 2.0
 POLL_INTERVAL_S = 0.005
 
 _SEARCH_METHODS = (SEARCH_SITE, SEARCH_SITE_BULK, SEARCH_SHARDS, SEARCH_SHARDS_BULK, PING_SEARCH)
@@ -61,6 +67,7 @@ class NodeRestart:
             self._previous_records = records if pid == os.getpid() else {}
         self._stored_records: StopRecords = {}
         self._inherited_records: StopRecords = {}
+        self._waiting_gateways: dict[str, asyncio.Event] = {}
 
     def is_enabled(self) -> bool:
         """After a downgrade, an earlier release would leave the file and the variable outdated."""
@@ -68,8 +75,23 @@ class NodeRestart:
 
     def restore_records(self, shards: LocalShards) -> None:
         shards.host.is_token_exchange_enabled = self.is_enabled
+        self._network.register(EXCHANGE_TOKENS, partial(self._exchange_tokens, shards))
         for shard in self._previous_records.keys() & shards.replicas.keys():
             shards.replicas[shard].log.core.restore_stop_record(self._previous_records[shard])
+
+    async def _exchange_tokens(
+        self, shards: LocalShards, caller: Identity, replies: list[TokenReply]
+    ) -> list[TokenRequest]:
+        shards.host.receive(caller.name, encode_messages(replies))
+        if replies or not shards.replicas:
+            self._waiting_gateways[caller.name] = event = asyncio.Event()
+            try:
+                with suppress(TimeoutError):
+                    await asyncio.wait_for(event.wait(), TOKEN_EXCHANGE_WAIT_S)
+            finally:
+                if self._waiting_gateways.get(caller.name) is event:
+                    del self._waiting_gateways[caller.name]
+        return [replica.log.core.tokens.create_request() for replica in shards.replicas.values()]
 
     def request_end(self) -> None:
         """End the services for a restart or after a failure, without a signal."""
@@ -89,15 +111,26 @@ class NodeRestart:
 
     async def poll_nodes(self, shards: LocalShards) -> None:
         """Return once enough nodes have shown that they could confirm the records, or after a timeout."""
-        if self.is_enabled():
-            names = [peer.name for peer in self._site.peers if peer.is_connected and peer.name != self._name]
-            tokens = [replica.log.core.tokens for replica in shards.replicas.values()]
-            for peer, request in (message for each in tokens for message in each.poll_nodes(names)):
-                shards.host.send(peer, request)
-            for _ in range(round(POLL_TIMEOUT_S / POLL_INTERVAL_S)):
-                if all(each.is_poll_complete(names) for each in tokens):
-                    return
-                await asyncio.sleep(POLL_INTERVAL_S)
+        if not self.is_enabled():
+            return
+        names, gateway_names = self._list_connected_nodes(), []
+        tokens = [replica.log.core.tokens for replica in shards.replicas.values()]
+        for peer, request in (message for each in tokens for message in each.poll_nodes(names)):
+            shards.host.send(peer, request)
+        # A further node is the better witness, because a gateway may share a voter's host.
+        if len(names) < MOVABLE_REPLICA_COUNT:
+            gateway_names = list(self._waiting_gateways)
+            for event in self._waiting_gateways.values():
+                event.set()
+        deadline = read_clock() + POLL_TIMEOUT_S
+        while read_clock() < deadline:
+            names = [name for name in self._list_connected_nodes() if name in names]
+            if all(each.is_poll_complete(names + gateway_names) for each in tokens):
+                return
+            await asyncio.sleep(POLL_INTERVAL_S)
+
+    def _list_connected_nodes(self) -> list[str]:
+        return [peer.name for peer in self._site.peers if peer.is_connected and peer.name != self._name]
 
     async def stop_replication(self, shards: LocalShards) -> None:
         if not self.is_enabled():
