@@ -378,6 +378,7 @@ One file per bug, with its cause, fix and test.
 - [A rolled-back shard reused the position that its gateway saw](rollback-reuses-position.md)
 - [A rollback activated a model above 1,024 dimensions](rollback-to-unservable-version.md)
 - [`rolling-restart` reported a dead spare as restarted](rolling-restart-ignores-dead-spare.md)
+- [A rolling upgrade deleted the first chunks of whole legacy rows](rolling-upgrade-deletes-legacy-rows.md)
 - [A complete index showed as 0% built, and a waiting round named no bank](rollout-status-misleads.md)
 - [A round reset an upload's lexical weight](round-resets-uploaded-lexical-weight.md)
 - [One round unmasked the sums of four banks and of three](round-unmasks-two-sets.md)

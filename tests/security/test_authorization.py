@@ -104,6 +104,7 @@ NODE_METHODS = {
         list_segments assign_lists
         announce_policy report_quota_usage read_policy read_configured_training import_training_settings
         read_flushed_revision confirm_open_site list_restoring_shards relink_chunks await_chunk_links
+        await_all_chunk_links
         abandon_versions commit_abandoned_versions finish_witness_repair commit_witness_repair
         read_node_history announce_restore close_site verify_site_id search_shards_bulk cancel_backup
         add_access_request read_access_request list_access_requests list_requesters

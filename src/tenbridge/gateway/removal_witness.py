@@ -35,8 +35,10 @@ from tenbridge.service import TaskSet, call_for_each
 from tenbridge.transport.network import SiteClient
 
 POLL_INTERVAL_S = 1.0
-# A write waits this long for the copy of its removal. The next poll copies it otherwise.
-REMOVAL_TIMEOUT_S = 1.0
+# A copy outlasts the election of another leader.
+REMOVAL_TIMEOUT_S = 10.0
+# A removal that is not saved in this time stays in memory, so that a slow disk fails no write.
+SAVE_TIMEOUT_S = 1.0
 CHECK_INTERVAL_S = 0.25
 
 RemovalCopier = Callable[[int], Awaitable[None]]
@@ -77,16 +79,20 @@ class RemovalWitness:
         )
 
     async def copy_removals(self, shard: int) -> None:
-        """Call it before acknowledging a removal. The removal is committed, so no failure is raised."""
-        with suppress(TenbridgeError, TimeoutError):
+        """Call it before acknowledging a removal. After an UnavailableError, the client's retry copies it."""
+        try:
             async with asyncio.timeout(REMOVAL_TIMEOUT_S):
                 await self._copy_shard(shard)
+        except TimeoutError:
+            raise UnavailableError(f"shard={shard} did not list its removals in time") from None
+        with suppress(TenbridgeError, TimeoutError):
+            async with asyncio.timeout(SAVE_TIMEOUT_S):
                 await self._file.save_removals()
 
     async def _answer_checks(self) -> None:
         if not self._is_site_closed():
             return
-        exchange = partial(self._site.call_leader, 0, EXCHANGE_REVIVAL_CHECKS, timeout_s=REMOVAL_TIMEOUT_S)
+        exchange = partial(self._site.call_leader, 0, EXCHANGE_REVIVAL_CHECKS, timeout_s=POLL_INTERVAL_S)
         with suppress(UnsupportedMethodError):
             for check in await exchange(CheckResult()):
                 await exchange(CheckResult(check.check_id, await self._create_report(check.accepts_items)))

@@ -132,6 +132,8 @@ IMPORT_ENTRIES = Method("import_entries", ImportRequest, int, Caller.OWN_GATEWAY
 RELINK_CHUNKS = Method("relink_chunks", RelinkRequest, Empty, Caller.OWN_NODE)
 # Served by the leader of the given shard. Returns once its `RELINK_CHUNKS` calls, if any, have succeeded.
 AWAIT_CHUNK_LINKS = Method("await_chunk_links", int, Empty, Caller.OWN_NODE)
+# The same. A leader of release 0.2.0, which sends the links only of a shard with a loss, does not serve it.
+AWAIT_ALL_CHUNK_LINKS = Method("await_all_chunk_links", int, Empty, Caller.OWN_NODE, since_level=2)
 # Returns the shards that the callee leads and whose import is unfinished.
 LIST_RESTORING_SHARDS = Method("list_restoring_shards", Empty, list[int], Caller.OWN_NODE)
 

@@ -159,9 +159,11 @@ class ChildGateway(GatewayProcess):
             raise UnavailableError("the gateway's parent process did not copy the changed policy") from None
 
     async def copy_removals(self, shard: int) -> None:
-        with contextlib.suppress(TimeoutError, UnavailableError):
-            async with asyncio.timeout(REMOVAL_TIMEOUT_S):
+        try:
+            async with asyncio.timeout(REMOVAL_TIMEOUT_S + PARENT_TIMEOUT_S):
                 await self._channel.call(messages.COPY_REMOVALS, shard)
+        except TimeoutError:
+            raise UnavailableError(_SILENT_PARENT_DETAIL) from None
 
     async def query_audit(self, query: AuditQuery) -> AuditChunk:
         return await self._channel.call(messages.QUERY_AUDIT, query)

@@ -14,6 +14,7 @@ from tenbridge.node.documents.shared_jobs import ShardTasks
 from tenbridge.node.state.data_loss import require_chunk_links
 from tenbridge.node.state.shards import ShardReplica
 from tenbridge.protocol.chunk_ids import get_chunk_index, get_record_id, is_chunk_id
+from tenbridge.protocol.restore import AWAIT_ALL_CHUNK_LINKS
 from tenbridge.service import TaskSet
 from tenbridge.storage.chunk_links import count_legacy_rows, has_link
 from tenbridge.storage.commands import ChangeRecoveryCommand, DeleteRowsCommand
@@ -44,7 +45,7 @@ class PartialRecordRemover:
         rows, first_rows = await asyncio.to_thread(_find_partial_rows, replica.rows, replica.open_reader())
         imported_row_count = count_legacy_rows(replica.state.store)
         if first_rows := {key: row for key, row in first_rows.items() if row < imported_row_count}:
-            await require_chunk_links(self._site)
+            await require_chunk_links(self._site, AWAIT_ALL_CHUNK_LINKS)
             rows += [row for key, row in first_rows.items() if not has_link(replica.state.store, key)]
         for start in range(0, len(rows), MAX_ENTRY_ITEMS):
             if replica.state.recovery.revision != revision:

@@ -22,6 +22,7 @@ from tenbridge.protocol.method import Empty, Identity
 from tenbridge.protocol.policy import READ_POLICY
 from tenbridge.protocol.removals import REMOVALS_LEVEL
 from tenbridge.protocol.restore import (
+    AWAIT_ALL_CHUNK_LINKS,
     AWAIT_CHUNK_LINKS,
     CONFIRM_OPEN_SITE,
     FINAL_STATUSES,
@@ -75,6 +76,7 @@ class RestoreService:
         network.register(RESTORE_POLICY, self._restore_policy)
         network.register(CONFIRM_OPEN_SITE, self._confirm_open_site)
         network.register(LIST_RESTORING_SHARDS, self._list_restoring_shards)
+        network.register(AWAIT_ALL_CHUNK_LINKS, self._await_chunk_links)
         network.register(AWAIT_CHUNK_LINKS, self._await_chunk_links)
         tasks.run_periodically(
             self._advance_recoveries,

@@ -30,7 +30,7 @@ from tenbridge.protocol.data_loss import (
     create_random_id,
 )
 from tenbridge.protocol.generations import get_generation
-from tenbridge.protocol.method import Empty, Identity
+from tenbridge.protocol.method import Empty, Identity, Method
 from tenbridge.protocol.policy import READ_POLICY, SitePolicy
 from tenbridge.protocol.restore import AWAIT_CHUNK_LINKS
 from tenbridge.protocol.site import READ_LOCAL_WITNESS
@@ -59,12 +59,12 @@ async def is_policy_flushed(site: SiteClient, min_revision: int) -> bool:
     return 2 * sum(revisions.get(node.name, -1) >= min_revision for node in nodes) > len(nodes)
 
 
-async def require_chunk_links(site: SiteClient) -> None:
+async def require_chunk_links(site: SiteClient, method: Method[int, Empty] = AWAIT_CHUNK_LINKS) -> None:
     """Until the links exist, a delete or a private flag of `ID` misses a revived chunk `ID#N`."""
 
     async def require_shard_links(shard: int) -> None:
         try:
-            await site.call_leader(shard, AWAIT_CHUNK_LINKS, shard, NODE_TIMEOUT_S)
+            await site.call_leader(shard, method, shard, NODE_TIMEOUT_S)
         except TenbridgeError as error:
             raise UnavailableError(
                 f"shard={shard} has not yet listed the legacy chunks that a loss may have revived; "
