@@ -66,6 +66,18 @@ def test_hung_child_fails_every_waiting_call_and_is_replaced(model_path, encoder
     np.testing.assert_array_equal(isolated.encode_queries(["loan"]), encoder.encode_queries(["loan"]))
 
 
+def test_child_that_uses_no_cpu_time_is_replaced_before_the_timeout(model_path, encoder, monkeypatch):
+    isolated = ProcessEncoder(model_path, ProcessTimeouts(call_s=300))
+    pid = isolated.pid
+    os.kill(pid, signal.SIGSTOP)
+    with monkeypatch.context() as patch:
+        patch.setattr("tenbridge.encoder.process.HUNG_CHECK_COUNT", 1)
+        with pytest.raises(UnavailableError, match=f"pid={pid} has calls but uses no CPU time"):
+            isolated.encode_queries(["loan"])
+    wait_until(lambda: isolated.pid != pid and not Path(f"/proc/{pid}").exists())
+    np.testing.assert_array_equal(isolated.encode_queries(["loan"]), encoder.encode_queries(["loan"]))
+
+
 def test_hung_load_times_out_and_kills_the_child(tmp_path):
     os.mkfifo(tmp_path / "model")
     with pytest.raises(UnavailableError, match=r"pid=(\d+) exceeded timeout_s=1 while loading") as raised:

@@ -57,6 +57,7 @@ class Node:
         shards.get_generation, shards.is_active = lambda _: 0, lambda _: False
         shards.discard_corrupt_vectors = lambda *_: None
         embedder = Mock(require_index=shards.get_index, embed_rows=self.embed_rows, pace_rows=AsyncMock())
+        embedder.free_disk_space = AsyncMock()
         identity = SimpleNamespace(name=name)
         network = Mock(identity=identity, register=lambda _, handler: setattr(self, "handler", handler))
         network.get_peer = lambda peer_name: SimpleNamespace(

@@ -8,7 +8,7 @@ import pytest
 
 from tenbridge.errors import UnavailableError
 from tenbridge.node.state.shards import _open_state
-from tenbridge.storage.database import open_database, translate_errors
+from tenbridge.storage.database import DatabaseDirectory, open_database, translate_errors
 from tenbridge.storage.document_store import DocumentStore, scan_flushed_records, scan_row_ids
 from tenbridge.storage.row_table import RowTable
 from tenbridge.storage.shard_state import ShardState
@@ -78,7 +78,6 @@ def test_foreign_reader_writes_nothing_into_the_database(tmp_path):
     assert not directory.exists()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the reader removes its link directory")
 def test_killed_reader_leaves_no_link_directory(tmp_path):
     directory, temporary_directory = tmp_path / "0", tmp_path / "temporary"
     temporary_directory.mkdir()
@@ -93,6 +92,8 @@ def test_killed_reader_leaves_no_link_directory(tmp_path):
     if result.returncode != -signal.SIGKILL:
         pytest.fail(f"the reader exited with returncode={result.returncode}")
     assert not list(temporary_directory.iterdir())
+    assert DatabaseDirectory(tmp_path).current_path == directory
+    assert set(tmp_path.iterdir()) == {directory, temporary_directory}
 
 
 def test_snapshot_is_installed_with_the_rows_that_were_read_in_advance(tmp_path, monkeypatch):

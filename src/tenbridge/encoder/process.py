@@ -37,6 +37,8 @@ logger = logging.getLogger(__name__)
 CONCURRENT_CALL_COUNT = 4
 MONITOR_INTERVAL_S = 1.0
 MAX_MONITOR_INTERVAL_S = 30.0
+# Consecutive checks in which a child with a call has used no CPU time. A call's timeout can be an hour.
+HUNG_CHECK_COUNT = 120
 
 _decode_greeting = msgspec.msgpack.Decoder(protocol.Attributes | protocol.Failure).decode
 _decode_reply = msgspec.msgpack.Decoder(protocol.Reply).decode
@@ -61,6 +63,10 @@ class ProcessTimeouts:
 DEFAULT_TIMEOUTS = ProcessTimeouts(per_character_s=0.002)
 
 
+def _describe_failure(error: Exception, timeout_s: float) -> str:
+    return f"exceeded timeout_s={timeout_s:g}" if isinstance(error, TimeoutError) else "ended"
+
+
 class _ChildProcess:
     """The child ends when its sockets close: when this object is released, or this process ends.
 
@@ -69,6 +75,8 @@ class _ChildProcess:
 
     def __init__(self, path: Path, load_timeout_s: float) -> None:
         self.failure: str | None = None
+        self._last_cpu_s: float | None = None
+        self._hung_check_count = 0
         socket_pairs = [socket.socketpair() for _ in range(CONCURRENT_CALL_COUNT)]
         self._connections = [own for own, _ in socket_pairs]
         self._idle_connections: queue.SimpleQueue[socket.socket] = queue.SimpleQueue()
@@ -90,7 +98,7 @@ class _ChildProcess:
                 receive_frame(self._connections[0], time.monotonic() + load_timeout_s)
             )
         except (EOFError, OSError) as error:
-            self._kill_process(error, load_timeout_s)
+            self._kill_process(_describe_failure(error, load_timeout_s))
             raise UnavailableError(f"{self.failure} while loading") from error
         if isinstance(greeting, protocol.Failure):
             raise InvalidModelError(greeting.description)
@@ -104,6 +112,14 @@ class _ChildProcess:
     def has_exited(self) -> bool:
         return self._process.returncode is not None
 
+    def kill_if_hung(self) -> None:
+        """The calls then fail, which starts a replacement."""
+        cpu_s = None if self.is_idle else read_cpu_seconds(self.pid)
+        self._hung_check_count = self._hung_check_count + 1 if cpu_s == self._last_cpu_s else 0
+        self._last_cpu_s = cpu_s
+        if cpu_s is not None and self.failure is None and self._hung_check_count >= HUNG_CHECK_COUNT:
+            self._kill_process("has calls but uses no CPU time")
+
     def send_request(self, request: protocol.Request, timeout_s: float) -> bytearray:
         """The wait for a free socket is bounded by the timeouts of the calls that hold them."""
         connection = self._idle_connections.get()
@@ -112,7 +128,7 @@ class _ChildProcess:
             send_message(connection, request, deadline)
             reply: protocol.Reply = _decode_reply(receive_frame(connection, deadline))
         except (EOFError, OSError) as error:
-            self._kill_process(error, timeout_s)
+            self._kill_process(_describe_failure(error, timeout_s))
             raise UnavailableError(f"{self.failure} and is restarting") from error
         finally:
             self._idle_connections.put(connection)
@@ -120,8 +136,7 @@ class _ChildProcess:
             raise UnavailableError(f"request={type(request).__name__} failed with {reply.description}")
         return reply.content
 
-    def _kill_process(self, error: Exception, timeout_s: float) -> None:
-        cause = f"exceeded timeout_s={timeout_s:g}" if isinstance(error, TimeoutError) else "ended"
+    def _kill_process(self, cause: str) -> None:
         self.failure = self.failure or f"the encoder with pid={self.pid} {cause}"
         self._process.kill()
         # A process that is blocked in a device driver can outlive SIGKILL. This ends the other calls, and
@@ -213,11 +228,12 @@ class ProcessEncoder(Encoder):
 
     @staticmethod
     def _monitor_child(reference: "weakref.ref[ProcessEncoder]") -> None:
-        """Replace a child that exits between calls. It ends once the encoder has been released."""
+        """Replace a child that exits between calls, or hangs. It ends once the encoder has been released."""
         interval_s = MONITOR_INTERVAL_S
         while (encoder := reference()) is not None:
             if not encoder._child.has_exited:
                 interval_s = MONITOR_INTERVAL_S
+                encoder._child.kill_if_hung()
             elif encoder._restart_lock.acquire(blocking=False):
                 encoder._replace_child(encoder._child)
                 interval_s = min(2 * interval_s, MAX_MONITOR_INTERVAL_S)

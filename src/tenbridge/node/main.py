@@ -154,7 +154,7 @@ async def _run_services(
     FeatureLevelService(network, shards, level_file, tasks)
     ClockExchange(network, shards, level_file, directory, tasks)
     control = SiteControl(network, shards, models, verifier, loss_guard, tasks)
-    embedder = RowEmbedder(network, shards, models, worker, directory, settings, budget)
+    embedder = RowEmbedder(network, shards, models, worker, slots, settings, budget)
     sharing = SegmentSharing(
         network, shards, slots.directory, budget.create_pacer(settings.rollout_timeout_s)
     )

@@ -117,11 +117,12 @@ def open_foreign_database(directory: Path) -> Rdict:
 
     That process can remove a file at any time, so a failure is repeated and does not indicate corruption.
     Even a read-only open creates its directory and writes a file there, so it gets a directory of links.
+    If the reader is killed meanwhile, the next `DatabaseDirectory` removes that.
     """
     message = ""
     for _ in range(_FOREIGN_OPEN_ATTEMPTS):
         try:
-            with TemporaryDirectory(prefix="tenbridge-") as link_directory:
+            with TemporaryDirectory(prefix="reader-", dir=directory.parent) as link_directory:
                 for path in list_matching_paths(directory.absolute(), _FLUSHED_FILE_REGEX):
                     os.symlink(path, f"{link_directory}/{path.name}")
                 return open_database(Path(link_directory), read_only=True)
@@ -182,6 +183,8 @@ class DatabaseDirectory:
 
     def __init__(self, directory: Path) -> None:
         directory.mkdir(parents=True, exist_ok=True)
+        for path in list_matching_paths(directory, r"reader-\w+"):
+            shutil.rmtree(path, ignore_errors=True)
         self._directory = directory
         self._generation = max((int(path.name) for path in self.list_generations()), default=0)
         self.has_quarantined_database = any(list_matching_paths(directory, _QUARANTINE_REGEX))

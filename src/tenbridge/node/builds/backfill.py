@@ -215,7 +215,8 @@ class Backfill:
         replicas = self._find_incomplete_replicas(model)
         try:
             missing_count = self._count_missing_rows(model, replicas)
-            self._embedder.check_disk_space(missing_count * (2 * model.dimension + OVERHEAD_BYTES_PER_ROW))
+            required_bytes = missing_count * (2 * model.dimension + OVERHEAD_BYTES_PER_ROW)
+            await self._embedder.free_disk_space(model.sha256, required_bytes)
             self._problems.pop(model.sha256, None)
             if self._local.is_due(model.sha256):
                 await self._local.fill_index(model.sha256)
@@ -355,7 +356,7 @@ class Backfill:
             is_missing = np.isin(rows, missing_rows, kind="table")
             rows, vectors = rows[is_missing], vectors[is_missing]
         if len(rows):
-            self._embedder.check_disk_space()
+            self._embedder.check_disk_space(request.sha256)
             self._embedder.require_index(request.sha256).write_vectors(request.shard, rows, vectors)
             await self._embedder.pace_rows(len(rows), len(reply.vectors))
 
@@ -391,7 +392,7 @@ class Backfill:
             if claimant := self._claimants.pop(key, None):
                 await self._copy_block(claimant, request, partial(self._await_claimant, claimant, request))
                 continue
-            self._embedder.check_disk_space()
+            self._embedder.check_disk_space(request.sha256)
             if self._shards.is_active(request.sha256):
                 self._late_digest = request.sha256
             await self._embedder.embed_rows(replica, request.sha256, rows, lambda: key in self._claimants)

@@ -1,9 +1,10 @@
-"""Throttled embedding of a shard's stored rows by the worker."""
+"""Throttled embedding of a shard's stored rows, mostly by the worker."""
 
 import asyncio
 import math
 import shutil
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext
 from pathlib import Path
 
@@ -14,6 +15,7 @@ from tenbridge.background_budget import COPY_WEIGHT, BackgroundBudget
 from tenbridge.clock import read_clock
 from tenbridge.config import Settings
 from tenbridge.encoder import hashed
+from tenbridge.encoder.base import Encoder
 from tenbridge.encoder.model_file import map_model_file
 from tenbridge.errors import UnavailableError, VersionNotReadyError
 from tenbridge.index.bitmaps import get_bits
@@ -22,8 +24,10 @@ from tenbridge.limits import RESERVED_DISK_BYTES
 from tenbridge.node.builds.features import RowFeatures
 from tenbridge.node.state.models import NodeModels
 from tenbridge.node.state.shards import LocalShards, ShardReplica
+from tenbridge.node.state.versions import VersionSlots
 from tenbridge.node.worker.client import WorkerClient
 from tenbridge.node.worker.jobs import EMBED_JOB_THREAD_COUNT, EmbedJob, ProjectionJob
+from tenbridge.protocol.documents import decode_document
 from tenbridge.storage.document_store import DocumentReader
 from tenbridge.storage.models import SERVED_VERIFICATION_INTERVAL_S
 from tenbridge.transport.network import Network
@@ -38,6 +42,8 @@ ROWS_PER_READ = 128
 MAX_THROTTLED_JOB_S = 0.15
 # Further jobs are read and transferred while the worker's threads are busy.
 JOBS_IN_FLIGHT = EMBED_JOB_THREAD_COUNT + 2
+# A replica that lacks one vector of the active version serves nothing, so those may use half of the reserve.
+ACTIVE_RESERVED_DISK_BYTES = RESERVED_DISK_BYTES // 2
 
 
 def _read_configuration(model_path: Path) -> dict[str, str]:
@@ -55,6 +61,11 @@ def _read_job_records(reader: DocumentReader, rows: list[int]) -> list[bytes]:
     return records
 
 
+def _embed_records(encoder: Encoder, records: list[bytes]) -> bytes:
+    texts = [decode_document(record).text for record in records]
+    return encoder.encode_documents(texts).astype(np.float16).tobytes()
+
+
 class RowEmbedder:
     def __init__(
         self,
@@ -62,7 +73,7 @@ class RowEmbedder:
         shards: LocalShards,
         models: NodeModels,
         worker: WorkerClient,
-        directory: Path,
+        slots: VersionSlots,
         settings: Settings,
         budget: BackgroundBudget,
     ) -> None:
@@ -73,10 +84,11 @@ class RowEmbedder:
         self._shards = shards
         self._models = models
         self._worker = worker
-        self._directory = directory
+        self._slots = slots
         self._site_rate_limit = settings.reembed_rate_limit or math.inf
         self._node_rate_limit = settings.encoder_max_documents_per_s or math.inf
         self._job_semaphore = asyncio.Semaphore(JOBS_IN_FLIGHT)
+        self._executor = ThreadPoolExecutor(EMBED_JOB_THREAD_COUNT, "backfill")
         self._next_start_time = 0.0
         self._running_call_count = 0
         self._configurations: dict[Path, dict[str, str]] = {}
@@ -91,11 +103,24 @@ class RowEmbedder:
     def has_rate_limit(self) -> bool:
         return min(self._site_rate_limit, self._node_rate_limit) < math.inf
 
-    def check_disk_space(self, required_bytes: int = 0) -> None:
-        free_bytes = shutil.disk_usage(self._directory).free
-        if free_bytes < required_bytes + RESERVED_DISK_BYTES:
+    async def free_disk_space(self, sha256: str, required_bytes: int) -> None:
+        """Like `check_disk_space`, but first remove the retired index if that gives enough."""
+        missing_bytes = required_bytes + self._get_reserved_bytes(sha256) - self._measure_free_bytes()
+        if missing_bytes > 0 and missing_bytes <= await asyncio.to_thread(self._slots.measure_retired_bytes):
+            await self._slots.remove_retired_index()
+        self.check_disk_space(sha256, required_bytes)
+
+    def _get_reserved_bytes(self, sha256: str) -> int:
+        return ACTIVE_RESERVED_DISK_BYTES if self._shards.is_active(sha256) else RESERVED_DISK_BYTES
+
+    def _measure_free_bytes(self) -> int:
+        return shutil.disk_usage(self._slots.directory.parent).free
+
+    def check_disk_space(self, sha256: str, required_bytes: int = 0) -> None:
+        free_bytes, reserved_bytes = self._measure_free_bytes(), self._get_reserved_bytes(sha256)
+        if free_bytes < required_bytes + reserved_bytes:
             # The coordinator reads this, and the exact size would give it the document count.
-            rounded_bytes = int(float(f"{required_bytes:.1g}")) + RESERVED_DISK_BYTES
+            rounded_bytes = int(float(f"{required_bytes:.1g}")) + reserved_bytes
             raise UnavailableError(
                 f"the build needs about {rounded_bytes} bytes of disk; {free_bytes} are free"
             )
@@ -159,13 +184,22 @@ class RowEmbedder:
                     job = ProjectionJob(str(model_path), b"".join(inputs))
                 if not inputs:
                     continue
-                vectors = np.frombuffer(await self._worker.run(job, bytes), np.float16)
+                vectors = np.frombuffer(await self._run_job(sha256, job), np.float16)
             # A row that was deleted during the job may already have been erased.
             is_live = get_bits(replica.rows.liveness, job_rows)
             live_vectors = vectors.reshape(len(job_rows), -1)[slice(None) if is_live.all() else is_live]
             self.require_index(sha256).write_vectors(replica.shard, job_rows[is_live], live_vectors)
             self.embedded_row_count += len(job_rows)
             await self.pace_rows(len(job_rows), sum(map(len, inputs)) + vectors.nbytes)
+
+    async def _run_job(self, sha256: str, job: EmbedJob | ProjectionJob) -> bytes:
+        """Searches wait for the active version, and on saturated cores a worker needs seconds to start."""
+        encoder = self._slots.encoders.get(sha256) if self._shards.is_active(sha256) else None
+        if isinstance(job, EmbedJob) and encoder is not None and encoder.is_fast:
+            return await asyncio.get_running_loop().run_in_executor(
+                self._executor, _embed_records, encoder, job.records
+            )
+        return await self._worker.run(job, bytes)
 
     async def pace_rows(self, row_count: int, byte_count: int) -> None:
         """Charge the background budget for `row_count` rows that were embedded or copied."""

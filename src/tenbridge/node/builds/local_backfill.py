@@ -152,7 +152,7 @@ class LocalBackfill:
         if not len(rows):
             await asyncio.sleep(0)
             return stop
-        self._embedder.check_disk_space()
+        self._embedder.check_disk_space(sha256)
         job = StoredRowsJob(
             str(model_path),
             str(replica.state.directory.current_path),

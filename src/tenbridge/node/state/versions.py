@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import errno
 import shutil
 from collections.abc import Mapping
 from pathlib import Path
@@ -36,6 +37,16 @@ def _sync_index_files(directory: Path) -> None:
     with contextlib.suppress(FileNotFoundError):
         for path in [*directory.glob("shard-*"), directory, directory.parent]:
             sync_path(path)
+
+
+def _remove_index_directory(directory: Path) -> None:
+    """A job of the retired index may still create and remove its temporary files."""
+    while directory.exists():
+        try:
+            shutil.rmtree(directory)
+        except OSError as error:
+            if error.errno not in (errno.ENOENT, errno.ENOTEMPTY):
+                raise
 
 
 class VersionSlots:
@@ -95,6 +106,12 @@ class VersionSlots:
         async with self._directory_lock:
             await self._arrange_indexes(kept_count=0)
             await asyncio.to_thread(sync_path, self.directory)
+
+    def measure_retired_bytes(self) -> int:
+        """Return the disk space that `remove_retired_index` would free. Blocks."""
+        dimensions = self._get_dimensions()
+        directories = [path for path in self._list_index_directories() if path.name not in dimensions]
+        return sum(512 * path.stat().st_blocks for each in directories for path in each.iterdir())
 
     async def sync_index(self, sha256: str) -> None:
         """Make the index's files durable."""
@@ -162,7 +179,7 @@ class VersionSlots:
         retired_paths = [path for path in self._list_index_directories() if path.name not in dimensions]
         retired_paths.sort(key=lambda path: path.stat().st_mtime, reverse=True)
         for path in retired_paths[max(kept_count - len(dimensions), 0) :]:
-            await asyncio.to_thread(shutil.rmtree, path)
+            await asyncio.to_thread(_remove_index_directory, path)
         for sha256, dimension in dimensions.items():
             if sha256 not in self._shards.indexes:
                 index = await asyncio.to_thread(
