@@ -276,6 +276,22 @@ def test_many_steps_change_no_match():
         assert match_names("Zork Blip! " * 2_000 + "\n7 ! " + text, table)[1] == expected, name
 
 
+@pytest.mark.parametrize("seed", range(4))
+def test_list_of_names_that_repeat_words_matches_each_as_if_it_were_alone(seed):
+    """The matcher then excludes names block by block. The further text starts anywhere in a block."""
+    generator = random.Random(seed)
+    syllables = (["Bak", "Dum", "Fol", "Gir"], ["ane", "iso", "otu", "ury"], ["lt", "mp", "ng"])
+    names = [f"{''.join(each)} bin Ali bin Saud Al Saud" for each in product(*syllables)]
+    cases = generator.sample(CASES, 6)
+    mentions = [generator.sample(each.split(), generator.randint(5, 7)) for each in names[40:]]
+    text = ", ".join([*names[:40], *map(" ".join, mentions)])
+    text += "".join(f"\n{'7 ' * generator.randrange(16)}! {case_text}" for _, case_text, _ in cases)
+    names += [name for name, _, _ in cases]
+    matches = match_names(text, encode_names(names))[: len(names)]
+    assert set(matches[:40]) == {EXACT}
+    assert list(matches) == [match_names(text, encode_names([name]))[0] for name in names]
+
+
 def test_a_name_that_repeats_a_word_fails_instead_of_running_on():
     with pytest.raises(LimitExceededError):
         match_names("ha " * 100, encode_names(["ha " * 20 + "ho"]))

@@ -4,20 +4,14 @@
 #include "names.h"
 #include "patterns.h"
 
-/* A name that repeats a word has factorially many assignments. */
-enum { MAX_STEPS_PER_WORD = 1 << 10, MIN_STEP_LIMIT = 1 << 16 };
+/* A name that repeats a word has exponentially many assignments. A short text may take the steps of 4,096 words. */
+enum { MAX_STEPS_PER_WORD = 1 << 10, MIN_STEP_LIMIT = 1 << 22, EXTENDED_BITS = 12 };
 /* After this many steps and one per word, a pass over the text excludes the names of which it lacks a required word. */
 enum { MIN_STEPS_BEFORE_EXCLUSION = 1 << 10 };
+/* After this many steps per word, that pass is repeated for each block of words, over the words that its matches can reach. */
+enum { MIN_STEPS_PER_WORD_BEFORE_BLOCKS = 1 << 8, BLOCK_WORDS = 16 };
 /* Of the text's parts between a name's words, one may be a middle name. The others are initials, particles and titles. */
 enum { MAX_SKIPPED_PARTS = 3 };
-
-typedef struct {
-    const Text *text;
-    const NameTable *table;
-    uint8_t *matches;
-    ptrdiff_t remaining_steps;
-    const uint32_t *absent_words; /* By name, the required words that the text lacks. May be NULL. */
-} Search;
 
 /* The words [first, stop) of the text are the `words` of a name. `name` is -1 before the first. */
 typedef struct {
@@ -26,6 +20,15 @@ typedef struct {
     uint32_t words, initial_words; /* The text agrees with `initial_words` only in the first letter. */
     bool has_edit, has_other_middle, has_middle_name, has_comma, is_reordered, needs_boundary;
 } Assignment;
+
+typedef struct {
+    const Text *text;
+    const NameTable *table;
+    uint8_t *matches;
+    ptrdiff_t remaining_steps;
+    const uint32_t *absent_words; /* By name, the required words that the text lacks. May be NULL. */
+    Assignment *extended;         /* A cache of the assignments that were extended. May be NULL. */
+} Search;
 
 static inline bool is_initial(const Word *first, const Word *stop) { return stop == first + 1 && first->length == 1; }
 
@@ -157,10 +160,30 @@ static void skip_middle_part(Search *search, Assignment assignment, const Word *
     extend_assignment(search, assignment);
 }
 
+static uint64_t pack_state(const Assignment *assignment) {
+    return (uint64_t)assignment->name << 16 | assignment->last_index << 9 | assignment->skipped_count << 6 | assignment->has_edit << 5 |
+           assignment->has_other_middle << 4 | assignment->has_middle_name << 3 | assignment->has_comma << 2 |
+           assignment->is_reordered << 1 | assignment->needs_boundary;
+}
+
+/* Every order of a name's equal words leads to the same assignment. Returns whether it is new, and remembers it. */
+static bool record_extension(Search *search, const Assignment *assignment) {
+    if (!search->extended) return true;
+    uint64_t state = pack_state(assignment), words = (uint64_t)assignment->words << 32 | assignment->initial_words;
+    uint64_t hash = extend_hash(extend_hash(extend_hash(HASH_SEED, state), words), assignment->stop - assignment->first);
+    Assignment *slot = &search->extended[hash * UINT64_C(0x9e3779b97f4a7c15) >> (64 - EXTENDED_BITS)];
+    if (slot->first == assignment->first && slot->stop == assignment->stop && slot->words == assignment->words &&
+        slot->initial_words == assignment->initial_words && pack_state(slot) == state)
+        return false;
+    *slot = *assignment;
+    return true;
+}
+
 static void extend_assignment(Search *search, Assignment assignment) {
     const Name *name = &search->table->names[assignment.name];
     const Word *word = assignment.stop, *middle_stop;
     if (!(name->words & ~assignment.words) || word == search->text->end || !(name->flags & ALLOWS_ANY_GAP || is_name_gap(word))) return;
+    if (!record_extension(search, &assignment)) return;
     assignment.has_comma |= !continues_part(word) && !has_only_whitespace_before(word);
     assign_next_words(search, assignment);
     if (!(middle_stop = find_middle_stop(search->text, word))) return;
@@ -175,12 +198,12 @@ static void clear_absent_words(Search *search, uint32_t *absent_words, uint64_t 
 }
 
 /* Tries at least the hashes of `assign_next_words`. An initial stands only for a word that is not required. */
-static void find_absent_words(Search *search, uint32_t *absent_words) {
+static void find_absent_words(Search *search, uint32_t *absent_words, const Word *first, const Word *end) {
     for (size_t index = 0; index < search->table->name_count; index++) {
         const Name *name = &search->table->names[index];
         absent_words[index] = name->words & ~(name->middle_words | name->family_words);
     }
-    for (const Word *word = search->text->words; word < search->text->end; word++) {
+    for (const Word *word = first; word < end; word++) {
         const Word *stop = find_punctuated_stop(word);
         clear_absent_words(search, absent_words, word->hash);
         if (stop) clear_absent_words(search, absent_words, join_words(word, stop).hash);
@@ -189,14 +212,39 @@ static void find_absent_words(Search *search, uint32_t *absent_words) {
     search->absent_words = absent_words;
 }
 
+/* Returns a bound on the end of the matches that start before `stop`, from `first` on. */
+static const Word *find_match_bound(const Search *search, const Word *first, const Word *stop) {
+    uint32_t words = 0;
+    for (size_t index = 0; index < search->table->name_count; index++) words |= search->table->names[index].words;
+    const Word *end = search->text->end;
+    /* Each round adds the longest step of `assign_next_words` or `find_middle_stop` from any word up to `stop`. */
+    for (int count = __builtin_popcount(words) + MAX_SKIPPED_PARTS; count && stop < end; count--)
+        for (const Word *last = stop; first <= last; first++) {
+            const Word *part_stop = first + 1, *punctuated_stop = find_punctuated_stop(first);
+            while (part_stop < end && part_stop - first < MAX_NAME_WORDS && continues_part(part_stop)) part_stop++;
+            if (first + 2 > stop) stop = first + 2;
+            if (part_stop > stop) stop = part_stop;
+            if (punctuated_stop && punctuated_stop > stop) stop = punctuated_stop;
+        }
+    return stop < end ? stop : end;
+}
+
 bool match_names(const Text *text, const NameTable *table, uint8_t *matches) {
     ptrdiff_t word_count = text->end - text->words, step_limit = MIN_STEP_LIMIT + MAX_STEPS_PER_WORD * word_count;
-    Search search = {text, table, matches, step_limit, NULL};
+    Search search = {text, table, matches, step_limit, NULL, NULL};
     uint32_t absent_words[MAX_NAME_COUNT];
-    for (const Word *word = text->words; word < text->end; word++) {
-        if (!search.absent_words && step_limit - search.remaining_steps > MIN_STEPS_BEFORE_EXCLUSION + word_count)
-            find_absent_words(&search, absent_words);
+    const Word *block_stop = NULL;
+    for (const Word *word = text->words; word < text->end && search.remaining_steps >= 0; word++) {
+        ptrdiff_t step_count = step_limit - search.remaining_steps;
+        if (!search.absent_words && step_count > MIN_STEPS_BEFORE_EXCLUSION + word_count) {
+            find_absent_words(&search, absent_words, text->words, text->end);
+            search.extended = calloc(1 << EXTENDED_BITS, sizeof *search.extended);
+        } else if (block_stop ? word == block_stop : search.absent_words && step_count > MIN_STEPS_PER_WORD_BEFORE_BLOCKS * word_count) {
+            block_stop = text->end - word > BLOCK_WORDS ? word + BLOCK_WORDS : text->end;
+            find_absent_words(&search, absent_words, word, find_match_bound(&search, word, block_stop));
+        }
         assign_next_words(&search, (Assignment){word, word, .name = -1, .last_index = -1});
     }
+    free(search.extended);
     return search.remaining_steps >= 0;
 }
