@@ -3,15 +3,19 @@
 import asyncio
 import hashlib
 import json
+from base64 import urlsafe_b64decode, urlsafe_b64encode
 
 import httpx
+import msgspec
 import pytest
 
 from tenbridge import AsyncClient
 from tenbridge.errors import ConflictError, InvalidRequestError, LimitExceededError
+from tenbridge.gateway.search.paging import Cursor
 from tenbridge.limits import MAX_ID_BYTES, MAX_LOOKUP_IDS, MAX_RECORD_BYTES, MAX_RECORD_CHUNKS, MAX_TEXT_BYTES
 from tenbridge.protocol.api import CancellationRequest
 from tenbridge.protocol.documents import compute_shard
+from tenbridge.protocol.search import ListedHits
 from tests.process.support import Gateway
 from tests.records.support import create_chunks, find_hit_ids, list_chunk_ids, read_chunks
 from tests.support.commands import run_command
@@ -226,3 +230,15 @@ def test_lookup_of_the_most_values_may_escape_them(cluster, path, field):
     )
     response = Gateway(cluster).send("POST", f"/v1/{path}", "loader", body.encode())
     assert response.json() == {"documents": [], "cursor": None}
+
+
+def test_cursor_does_not_count_toward_the_size_of_a_search(cluster, loader):
+    loader.put_documents([{"id": f"page-{index}", "text": "cash"} for index in range(2)])
+    gateway = Gateway(cluster)
+    cursor = msgspec.msgpack.decode(
+        urlsafe_b64decode(gateway.search("cash", k=1)["next_cursor"]), type=Cursor
+    )
+    cursor.positions[0].listed["site-00"] = ListedHits(bytes(3_000_000))
+    long_cursor = urlsafe_b64encode(msgspec.msgpack.encode(cursor)).decode()
+    assert len(gateway.search("cash", k=1, cursor=long_cursor)["hits"]) == 1
+    assert gateway.search("cash", filter={"case_id": long_cursor})["code"] == "request_too_large"

@@ -1,5 +1,6 @@
 """Scans of selected rows against a NumPy reference."""
 
+import random
 from types import SimpleNamespace
 
 import msgspec
@@ -15,11 +16,18 @@ from tenbridge.protocol.documents import Document
 from tenbridge.protocol.search import QueryBatch, SearchOptions
 from tenbridge.storage.cases import get_written_case_id
 from tenbridge.terms import matching, scan
-from tenbridge.terms.conditions import encode_proven_case_ranges, exclude_cases
+from tenbridge.terms.conditions import (
+    encode_proven_case_ranges,
+    exclude_cases,
+    select_phrase_rows,
+    select_proven_rows,
+)
 from tenbridge.terms.filters import create_selection
+from tenbridge.terms.text import contains_phrases, hash_term, list_word_sequences
 from tests.index.support import create_vectors
 from tests.search.support import run_steps
 from tests.terms.support import TermShard
+from tests.training.test_vocabulary import create_random_words
 
 ROW_COUNT = 100_000
 VECTORS = create_vectors(ROW_COUNT, 32, seed=1).astype(np.float16)
@@ -124,7 +132,6 @@ def test_case_with_an_ambiguous_key_is_excluded(tmp_path, case_id):
     ).live_count
 
 
-@pytest.mark.xfail(reason="only consecutive rows are excluded", raises=AssertionError, strict=True)
 def test_record_whose_chunks_an_earlier_restore_has_scattered_is_excluded(tmp_path):
     shard = TermShard(tmp_path)
     chunks = [Document(each, "", chunk_count=2) for each in ("long", "other", "long#chunk=2")]
@@ -148,7 +155,38 @@ def test_exclusion_of_a_case_keeps_the_rows_of_all_other_cases(tmp_path):
         assert case_id not in remaining_ids
 
 
-@pytest.mark.xfail(reason="only a read proves that a row holds it", raises=LimitExceededError, strict=True)
 def test_excluded_phrase_of_a_template_needs_few_reads(search, monkeypatch):
     monkeypatch.setattr(scan, "MAX_READ_COUNT", 100)
     assert measure_recall(search(exclude_terms=["b a"]), ROWS[::100]) >= 0.95
+
+
+def test_rows_that_are_excluded_without_a_read_hold_the_phrase(tmp_path):
+    """Long rows have colliding fingerprints, and other spellings have the keys of absent words."""
+    generator, shard = random.Random(1), TermShard(tmp_path)
+    fillers = create_random_words(3_000, seed=1)
+    spellings = ["oneil", "O'Neil", "paid", "paying", "250", "1,250", "250,000", "us", "U.S.", "pa\u200bid"]
+    texts = []
+    for row in range(1_500):
+        words = generator.sample(fillers, 2_000 if row % 2 else 30)
+        for _ in range(len(words) // 10):
+            words.insert(generator.randrange(len(words)), generator.choice(spellings))
+        texts.append(" ".join([*words, "paid oneil" * (row % 3 == 0)]))
+        shard.put_text(texts[-1], document_id=str(row))
+    shard.run_jobs()
+    proven_count = 0
+    for phrase in ["paid oneil", "oneil paid", "paid 250", "250 paid", "us paid", "paid paid", "paid us 250"]:
+        for words in list_word_sequences(term := hash_term(phrase)):
+            rows = select_proven_rows(shard.terms.get_view(), shard.rows, words)
+            proven_rows = rows.find_live_rows() if rows else []
+            assert all(contains_phrases(texts[row], [term]) for row in proven_rows), phrase
+            proven_count += len(proven_rows)
+    assert proven_count > 100
+
+
+def test_colliding_word_proves_no_phrase(tmp_path):
+    shard, fillers = TermShard(tmp_path), create_random_words(3_000, seed=1)
+    text = "positive " + " ".join(f"false {each}" for each in fillers)
+    shard.put_documents([Document(str(row), text) for row in range(100)])
+    view, term = shard.terms.get_view(), hash_term("false positive")
+    assert select_phrase_rows(view, shard.rows, term).live_count > 5
+    assert select_proven_rows(view, shard.rows, *list_word_sequences(term)) is None

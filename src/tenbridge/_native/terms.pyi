@@ -57,6 +57,14 @@ def select_phrase_rows(
 ) -> tuple[bytes, int] | None:
     """Like `select_rows`, for the rows whose text contains `term`, and a few others."""
 
+def select_proven_rows(
+    segments: tuple[memoryview, ...], words: bytes, mask: NDArray[np.uint8], row_count: int, /
+) -> tuple[bytes, int] | None:
+    """Like `select_rows`, for most rows whose text has the uint64 `words` in this order, and for no other.
+
+    Each row of `mask` must have the keys of all `words`. No segment may be of release 0.2.0.
+    """
+
 def build_name_filter(names: bytes, /) -> bytes:
     """Return the 192 KiB that `select_name_rows` otherwise computes in each call."""
 

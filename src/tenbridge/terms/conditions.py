@@ -196,6 +196,19 @@ def select_phrase_rows(view: TermView, rows: RowSnapshot, term: Sequence[int]) -
     return selection and create_snapshot(rows, *selection)
 
 
+def select_proven_rows(view: TermView, rows: RowSnapshot, words: Sequence[int]) -> RowSnapshot | None:
+    """Like `select_rows`, for most rows whose text has `words` in this order, and for no other."""
+    for word in set(words):
+        if (holders := select_rows(view, rows, encode_word_ranges([word]))) is None:
+            return None
+        rows = holders
+    segments = tuple(each.content for part in view.parts if not (each := part.get_segment()).is_outdated)
+    selection = native.select_proven_rows(
+        segments, array("Q", words).tobytes(), rows.liveness, rows.row_count
+    )
+    return selection and create_snapshot(rows, *selection)
+
+
 def encode_case_ranges(case_ids: Iterable[str]) -> bytes:
     """Match at least the rows for which `get_case_id` returns one of `case_ids`."""
     values: list[Scalar] = []

@@ -10,6 +10,7 @@ import numpy as np
 
 from tenbridge._native import id_hashes
 from tenbridge.protocol.search import ListedHits
+from tenbridge.storage.rows import RowSnapshot
 from tenbridge.terms.conditions import encode_hashed_case_ranges, encode_proven_case_ranges, exclude_cases
 from tenbridge.terms.row_sets import Snapshots, Steps
 from tenbridge.terms.shard_terms import TermView
@@ -47,14 +48,19 @@ def remove_listed_rows(
     remainder, all_ranges = {}, b"".join(case_ranges)
     for shard, rows in snapshots.items():
         rows = exclude_cases(views[shard], rows, all_ranges)
-        liveness = np.frombuffer(bytearray(rows.liveness.data), np.uint8)
-        listed_count = id_hashes.clear_rows(
-            rows.id_offsets, rows.id_bytes, liveness, rows.row_count, listed.id_hashes, is_grouped, _SEED
-        )
-        if listed_count < rows.live_count:
-            remainder[shard] = replace(rows, live_count=rows.live_count - listed_count, liveness=liveness)
+        if (rows := remove_hashed_ids(rows, listed.id_hashes, is_grouped)).live_count:
+            remainder[shard] = rows
         yield
     return remainder
+
+
+def remove_hashed_ids(rows: RowSnapshot, hashes: bytes, matches_records: bool) -> RowSnapshot:
+    """Reads the id of every live row."""
+    liveness = np.frombuffer(bytearray(rows.liveness.data), np.uint8)
+    removed_count = id_hashes.clear_rows(
+        rows.id_offsets, rows.id_bytes, liveness, rows.row_count, hashes, matches_records, _SEED
+    )
+    return replace(rows, live_count=rows.live_count - removed_count, liveness=liveness)
 
 
 def _decode_hashes(text: str) -> bytes:

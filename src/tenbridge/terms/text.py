@@ -111,6 +111,15 @@ def list_required_keys(terms: Sequence[Sequence[int]]) -> list[tuple[int, ...]]:
     return list(dict.fromkeys(key_sets))
 
 
+def list_word_sequences(term: Sequence[int]) -> list[tuple[int, ...]]:
+    """Return sequences of word keys, of which any proves `term`. A reading with an amount has none."""
+    return [
+        tuple(key[0] for key in keys)
+        for reading, keys in zip(_split_readings(term), _list_reading_keys(term), strict=True)
+        if all(value >= _MARKER_COUNT or value == _ALTERNATIVE for value in reading)
+    ]
+
+
 def contains_phrases(text: str, phrases: Sequence[Sequence[int]]) -> bool:
     """Return whether `text` contains every one of `phrases`, which are results of `hash_term`."""
     terms = b"".join([array("Q", (len(phrase), *phrase)) for phrase in phrases])

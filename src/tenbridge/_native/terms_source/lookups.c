@@ -133,9 +133,11 @@ void add_range_rows(RowSet *rows, Segment *segment, KeyRange range, Span visible
     if (!is_complete(rows)) add_term_rows(rows, segment, form_hash, (PostingReader){0});
 }
 
+typedef bool (*SequenceTest)(Span content, uint32_t row, const uint64_t *first, const uint64_t *stop);
+
 /* Tests the eligible rows among [first_row, stop_row), whose sequences start at `offset`. */
 static void add_sequence_rows(RowSet *rows, Segment *segment, const uint64_t *offset, size_t first_row, size_t stop_row,
-                              const uint64_t *first, const uint64_t *stop) {
+                              SequenceTest test, const uint64_t *first, const uint64_t *stop) {
     while (stop_row > first_row && !is_eligible(rows, stop_row - 1)) stop_row--;
     if (stop_row == first_row) return;
     const WordSequences *sequences = &segment->sequences;
@@ -144,17 +146,36 @@ static void add_sequence_rows(RowSet *rows, Segment *segment, const uint64_t *of
     Span input = {sequences->fingerprints + position, size - position};
     for (size_t row = first_row; row < stop_row; row++) {
         Span sequence = read_sequence(&input);
-        if (is_eligible(rows, row) && may_contain_term(sequence, row, first, stop)) add_row(rows, row);
+        if (is_eligible(rows, row) && test(sequence, row, first, stop)) add_row(rows, row);
     }
     verify_read(segment, offset, offset + 1);
     verify_read(segment, sequences->fingerprints + position, input.data);
 }
 
-/* A sequence has only the plain keys. So a row with any other key of the term may contain it too. */
-void add_phrase_rows(RowSet *rows, Segment *segment, const uint64_t *first, const uint64_t *stop) {
-    for (const uint64_t *value = first; value < stop; value++)
-        if (*value >= MARKER_COUNT) add_key_rows(rows, segment, create_full_key(*value), create_full_key(*value), (Span){0}, NULL);
+static void test_sequences(RowSet *rows, Segment *segment, SequenceTest test, const uint64_t *first, const uint64_t *stop) {
     const uint64_t *offset = segment->sequences.offsets;
     for (size_t row = segment->footer.start, stop_row = segment->footer.stop; row < stop_row; row += SEQUENCE_INTERVAL)
-        add_sequence_rows(rows, segment, offset++, row, row + SEQUENCE_INTERVAL < stop_row ? row + SEQUENCE_INTERVAL : stop_row, first, stop);
+        add_sequence_rows(rows, segment, offset++, row, row + SEQUENCE_INTERVAL < stop_row ? row + SEQUENCE_INTERVAL : stop_row, test, first, stop);
+}
+
+static void add_full_key_rows(RowSet *rows, Segment *segment, const uint64_t *first, const uint64_t *stop) {
+    for (const uint64_t *value = first; value < stop; value++)
+        if (*value >= MARKER_COUNT) add_key_rows(rows, segment, create_full_key(*value), create_full_key(*value), (Span){0}, NULL);
+}
+
+/* A sequence has only the plain keys. So a row with any other key of the term may contain it too. */
+void add_phrase_rows(RowSet *rows, Segment *segment, const uint64_t *first, const uint64_t *stop) {
+    add_full_key_rows(rows, segment, first, stop);
+    test_sequences(rows, segment, may_contain_term, first, stop);
+}
+
+void add_proven_rows(RowSet *rows, Segment *segment, const uint64_t *first, const uint64_t *stop) {
+    RowSet unproven = {.mask = rows->mask, .row_count = rows->row_count};
+    add_full_key_rows(&unproven, segment, first, stop);
+    test_sequences(rows, segment, must_contain_words, first, stop);
+    size_t stop_row = segment->footer.stop < rows->row_count ? segment->footer.stop : rows->row_count;
+    for (size_t index = segment->footer.start / 64; rows->bitmap && unproven.bitmap && index <= stop_row / 64; index++)
+        rows->bitmap[index] &= ~unproven.bitmap[index];
+    rows->has_failed |= unproven.has_failed;
+    free(unproven.bitmap);
 }

@@ -24,3 +24,6 @@ void add_range_rows(RowSet *rows, Segment *segment, KeyRange range, Span visible
 
 /* Adds the rows whose text may contain the term [first, stop), which queries.h describes. */
 void add_phrase_rows(RowSet *rows, Segment *segment, const uint64_t *first, const uint64_t *stop);
+
+/* Adds most rows whose text has the words [first, stop) in this order, and no other. Each eligible row must have their keys. */
+void add_proven_rows(RowSet *rows, Segment *segment, const uint64_t *first, const uint64_t *stop);

@@ -63,6 +63,7 @@ static PyMethodDef methods[] = {
     {"read_resident_part", bind_read_resident_part, METH_VARARGS, NULL},
     {"select_rows", bind_select_rows, METH_VARARGS, NULL},
     {"select_phrase_rows", bind_select_phrase_rows, METH_VARARGS, NULL},
+    {"select_proven_rows", bind_select_proven_rows, METH_VARARGS, NULL},
     {"build_name_filter", bind_build_name_filter, METH_VARARGS, NULL},
     {"select_name_rows", bind_select_name_rows, METH_VARARGS, NULL},
     {"probe_segments", bind_probe_segments, METH_VARARGS, NULL},

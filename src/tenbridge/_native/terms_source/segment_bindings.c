@@ -262,7 +262,7 @@ PyObject *bind_select_rows(PyObject *Py_UNUSED(module), PyObject *arguments) {
     return finish_selection(&lookup);
 }
 
-PyObject *bind_select_phrase_rows(PyObject *Py_UNUSED(module), PyObject *arguments) {
+static PyObject *select_sequence_rows(PyObject *arguments, void (*add_rows)(RowSet *, Segment *, const uint64_t *, const uint64_t *)) {
     Lookup lookup;
     Span visible_fields;
     if (!start_lookup(arguments, &lookup, &visible_fields)) return NULL;
@@ -270,11 +270,15 @@ PyObject *bind_select_phrase_rows(PyObject *Py_UNUSED(module), PyObject *argumen
     const uint64_t *term = (const uint64_t *)lookup.values.data;
     PyThreadState *thread = PyEval_SaveThread();
     for (Py_ssize_t i = 0; i < PyTuple_GET_SIZE(lookup.contents); i++)
-        add_phrase_rows(&lookup.rows, &lookup.segments[i], term, term + lookup.values.size / sizeof *term);
+        add_rows(&lookup.rows, &lookup.segments[i], term, term + lookup.values.size / sizeof *term);
     finish_row_set(&lookup.rows);
     PyEval_RestoreThread(thread);
     return finish_selection(&lookup);
 }
+
+PyObject *bind_select_phrase_rows(PyObject *Py_UNUSED(module), PyObject *arguments) { return select_sequence_rows(arguments, add_phrase_rows); }
+
+PyObject *bind_select_proven_rows(PyObject *Py_UNUSED(module), PyObject *arguments) { return select_sequence_rows(arguments, add_proven_rows); }
 
 PyObject *bind_build_name_filter(PyObject *Py_UNUSED(module), PyObject *arguments) {
     Span content;

@@ -1,11 +1,14 @@
 /* A fingerprint of each word of each row, in order, which excludes nearly all rows that have a phrase's words but not
  * the phrase. Nothing here needs the GIL.
  *
- *   sequences = ((code:u8 [extension:u8])* 0)* padding offset:u64[row_count / SEQUENCE_INTERVAL + 1]
+ *   sequences = (ambiguous_code:u8* (code:u8 [extension:u8])* 0)* padding offset:u64[row_count / SEQUENCE_INTERVAL + 1]
  *
  * A word's hash gives its code, from 1 to 127, and its extension, from 128 to 255. The extension is stored only if it
  * differs from that of the row's first word with the same code. So a word takes about 1.2 bytes, yet two words of one
  * row are confused only if both values collide.
+ *
+ * A row starts with the codes, plus 128, for which that happens, or that stand for a group of an amount. Any other code
+ * and extension prove which of the row's words it is.
  *
  * Each offset is that of a row whose distance from the segment's start is a multiple of SEQUENCE_INTERVAL.
  */
@@ -44,3 +47,6 @@ void finish_sequences(SequenceWriter *writer, Output *output);
 
 /* Returns whether the words of `row` may be a reading of the term [first, stop), which queries.h describes. */
 bool may_contain_term(Span content, uint32_t row, const uint64_t *first, const uint64_t *stop);
+
+/* Returns whether `row` certainly has the words [first, stop) in this order. It must have each of them as a plain key. */
+bool must_contain_words(Span content, uint32_t row, const uint64_t *first, const uint64_t *stop);

@@ -9,7 +9,7 @@ from aiohttp import web
 from tenbridge.audit.origins import SearchAuditor
 from tenbridge.clock import read_clock
 from tenbridge.config import Principal
-from tenbridge.errors import LimitExceededError, OverloadedError, TenbridgeError
+from tenbridge.errors import LimitExceededError, OverloadedError, RequestTooLargeError, TenbridgeError
 from tenbridge.executor import MAX_WAIT_FRACTION
 from tenbridge.gateway.parsing import check_query
 from tenbridge.gateway.search.bodies import SearchBodyBudget
@@ -92,11 +92,7 @@ class SearchRoute:
         arrival_time = self._record_arrival(request)
         try:
             with self._body_budget.open_reservation(get_token(request).name) as reserve_memory:
-                search = decode_json(
-                    await read_body(request, MAX_SEARCH_BODY_BYTES, reserve_memory),
-                    SearchRequest,
-                    MAX_JSON_VALUES,
-                )
+                search = _decode_search(await read_body(request, MAX_BATCH_BODY_BYTES, reserve_memory))
                 set_authorization_deadline(request, arrival_time + get_timeout(search))
                 check_query(search.query)
                 origin = self._create_origin(request, search)
@@ -179,6 +175,15 @@ class SearchRoute:
         self._metrics.latency.observe(response.took_ms / 1000)
         self._metrics.coverage.observe(response.coverage.fraction)
         return response
+
+
+def _decode_search(body: bytes) -> SearchRequest:
+    search = decode_json(body, SearchRequest, MAX_JSON_VALUES)
+    if len(body) - len(search.cursor or "") > MAX_SEARCH_BODY_BYTES:
+        raise RequestTooLargeError(
+            f"request body exceeds the limit of {MAX_SEARCH_BODY_BYTES} bytes besides its cursor"
+        )
+    return search
 
 
 def _decode_search_timeout(body: bytes) -> float:
