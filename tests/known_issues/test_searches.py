@@ -63,9 +63,9 @@ def test_amount_is_no_hit_in_a_spaced_amount_with_a_decimal_point():
 
 
 @pytest.mark.xfail(reason="a repeated word has many assignments", raises=LimitExceededError, strict=True)
-def test_names_that_repeat_words_match_a_list_of_them_all():
+def test_names_with_nine_repeated_words_match_a_list_of_them_all():
     syllables = (["Bak", "Dum", "Fol", "Gir"], ["ane", "iso", "otu", "ury"], ["lt", "mp", "ng", "sk"])
-    names = [f"{''.join(each)} bin Ali bin Saud Al Saud" for each in product(*syllables)]
+    names = [f"{''.join(each)} bin Ali bin Ali bin Ali bin Ali Al Ali" for each in product(*syllables)]
     assert all(match_names(", ".join(names), encode_names(names))[: len(names)])
 
 

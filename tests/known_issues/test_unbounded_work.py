@@ -1,10 +1,13 @@
 """Work that is bounded by a count, although its cost follows another quantity."""
 
+from unittest.mock import MagicMock, Mock
+
 import pytest
 
 from tenbridge.client.pacing import BatchPacer
 from tenbridge.gateway.writes.writer import BULK_WRITE_TIMEOUT_S
 from tenbridge.security.quotas import QuotaLedger
+from tenbridge.storage.access_requests import AccessRequestStore
 from tests.known_issues.support import KnownIssueError, detect_known_issue
 from tests.search.test_overload import simulate_scans
 
@@ -32,3 +35,22 @@ def test_batch_after_a_fast_model_fits_the_timeout_with_a_transformer():
     pacer.record_success(initial_cost, 0.02)
     with detect_known_issue():
         assert 3 * pacer.cost_limit / initial_cost < BULK_WRITE_TIMEOUT_S
+
+
+@pytest.mark.xfail(reason="one entry checks every open request", raises=KnownIssueError, strict=True)
+def test_work_of_a_share_filter_change_does_not_grow_with_the_approvals():
+    def count_reads(request_count):
+        store = MagicMock()
+        requests = AccessRequestStore(store, lambda _, documents: [True for _ in documents])
+        for index in range(request_count):
+            request = Mock(
+                request_id=str(index), document_id=str(index), requester_site="a", state="approved"
+            )
+            requests._index_header(Mock(request=request))
+        store.open_reader = Mock(return_value=Mock(read_documents=lambda rows: rows))
+        requests.end_filtered_requests()
+        return store.open_reader.call_count
+
+    small_count, large_count = count_reads(1_100), count_reads(2_200)
+    with detect_known_issue():
+        assert large_count <= small_count

@@ -184,7 +184,15 @@ def test_tail_that_bulk_puts_may_leave_depends_on_the_search_rate(search_rate, t
 
 
 @pytest.mark.parametrize(
-    ("text", "is_paced"), [("x" * 250_000, True), ("12 " * 1_000, True), ("word " * 1_000, False)], ids="abc"
+    ("text", "is_paced"),
+    [
+        ("x" * 250_000, True),
+        ("12 " * 1_000, True),
+        ("\u0661\u0662 " * 1_000, True),
+        ("word " * 1_000, False),
+        ("\u8a9e" * 3_000, False),
+    ],
+    ids="abcde",
 )
 def test_single_put_is_paced_by_its_cost(monkeypatch, text, is_paced):
     service, _ = run_mocked_put(monkeypatch, PutRequest(0, b"key", [Document("a", text)]))

@@ -190,3 +190,15 @@ def test_colliding_word_proves_no_phrase(tmp_path):
     view, term = shard.terms.get_view(), hash_term("false positive")
     assert select_phrase_rows(view, shard.rows, term).live_count > 5
     assert select_proven_rows(view, shard.rows, *list_word_sequences(term)) is None
+
+
+@pytest.mark.xfail(reason="word sequences hold only plain words", raises=LimitExceededError, strict=True)
+def test_absent_phrase_with_a_punctuated_name_needs_few_reads(search, monkeypatch):
+    monkeypatch.setattr(scan, "MAX_READ_COUNT", 150)
+    assert not any(search(terms=["oneil a"]))
+
+
+@pytest.mark.xfail(reason="word sequences hold only plain words", raises=LimitExceededError, strict=True)
+def test_excluded_phrase_with_a_punctuated_name_needs_few_reads(search, monkeypatch):
+    monkeypatch.setattr(scan, "MAX_READ_COUNT", 150)
+    assert measure_recall(search(exclude_terms=["a oneil"]), ROWS[::100]) >= 0.95

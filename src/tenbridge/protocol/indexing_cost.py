@@ -5,8 +5,10 @@ journal/bugs/puts-are-paced-by-count.md has the measurements.
 """
 
 from collections.abc import Iterable, Sequence
+from functools import cache
 
 import numpy as np
+from numpy.typing import NDArray
 
 from tenbridge.protocol.documents import Document
 
@@ -18,14 +20,26 @@ _MAX_UNREAD_BYTES = 512
 # Each run of digit groups is a key, so a window's cost grows with the square of its group count,
 # until the runs reach their length limit.
 _MAX_COSTLY_GROUPS = 76
+# Digits of other scripts start with this byte or a higher one. Content with few such bytes is not decoded.
+_FIRST_DIGIT_LEAD_BYTE, _MAX_BYTES_PER_FOREIGN_CHARACTER = 0xD9, 16
+
+
+@cache
+def _get_digit_table() -> NDArray[np.bool_]:
+    return np.array([chr(code).isdecimal() for code in range(1 << 16)])
 
 
 def estimate_indexing_cost(contents: Iterable[bytes]) -> int:
     content = b"".join(contents)
     if len(content) <= _MAX_UNREAD_BYTES:
         return len(content)
-    padded = np.frombuffer(b" " + content + b" " * (-len(content) % _WINDOW_BYTES), np.uint8)
-    is_digit = padded - ord("0") < 10
+    codes = np.frombuffer(content, np.uint8)
+    if np.count_nonzero(codes >= _FIRST_DIGIT_LEAD_BYTE) * _MAX_BYTES_PER_FOREIGN_CHARACTER < len(codes):
+        is_digit = codes - ord("0") < 10
+    else:
+        text = content.decode(errors="ignore").encode("utf-16-le")
+        is_digit = _get_digit_table()[np.frombuffer(text, np.uint16)]
+    is_digit = np.concatenate([[False], is_digit, np.zeros(-len(is_digit) % _WINDOW_BYTES, np.bool_)])
     is_group_start = (is_digit[1:] > is_digit[:-1]).view(np.uint8).reshape(-1, _WINDOW_BYTES)
     group_counts = np.minimum(is_group_start.sum(axis=1, dtype=np.uint8), _MAX_COSTLY_GROUPS).astype(np.int64)
     return len(content) + int(group_counts @ group_counts)

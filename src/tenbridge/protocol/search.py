@@ -57,7 +57,10 @@ def count_identifiers(hashes: tuple[int, ...], possible_hashes: tuple[int, ...])
 
 
 class ListedHits(Struct, frozen=True, array_like=True, gc=False, forbid_unknown_fields=True):
-    """A site's hits on earlier pages: hashes of `_native/id_hashes.pyi`, and each `Group` of a case."""
+    """A site's hits on earlier pages: hashes of `_native/id_hashes.pyi`, and each `Group` of a case.
+
+    From the consortium's feature level 2 on, `cases` also has results of `pack_case_hashes`.
+    """
 
     id_hashes: bytes = b""
     cases: tuple[tuple[str, bool], ...] = ()

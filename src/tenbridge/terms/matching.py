@@ -19,6 +19,7 @@ from tenbridge.terms.conditions import (
     encode_word_ranges,
     probe_shards,
     select_phrase_rows,
+    select_proven_rows,
     select_rows,
 )
 from tenbridge.terms.names import select_name_rows
@@ -35,6 +36,7 @@ from tenbridge.terms.text import (
     count_term_words,
     join_terms,
     list_required_keys,
+    list_word_sequences,
     select_single_values,
 )
 
@@ -121,6 +123,13 @@ class RowMatcher:
                     narrowed[shard] = selected_rows
                 yield
             snapshots = narrowed
+        for words in [words for term in self._exclusion_rows for words in list_word_sequences(term)]:
+            proven = {}
+            for shard, rows in snapshots.items():
+                if proven_rows := select_proven_rows(self._views[shard], rows, words):
+                    proven[shard] = proven_rows
+                yield
+            snapshots = subtract_rows(snapshots, proven)
         return snapshots
 
     def verify_terms(self, shard_row: ShardRow, document: Document) -> bool:

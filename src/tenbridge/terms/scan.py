@@ -10,10 +10,11 @@ from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass, replace
 from functools import reduce
 
+from tenbridge._native import id_hashes
 from tenbridge.errors import LimitExceededError
 from tenbridge.index.hits import NO_HITS, join_hit_blocks, list_hit_rows, merge_hit_blocks
 from tenbridge.index.version_index import PreparedScan, VersionIndex
-from tenbridge.protocol.chunk_ids import get_chunk_index, get_record_id
+from tenbridge.protocol.chunk_ids import get_chunk_index, get_record_chunk_id, get_record_id
 from tenbridge.protocol.documents import Document
 from tenbridge.protocol.policy import ShareFilter
 from tenbridge.protocol.search import BatchHits, ListedHits, QueryBatch, Selection, SubjectMatches
@@ -22,7 +23,7 @@ from tenbridge.storage.document_store import DocumentReader
 from tenbridge.storage.rows import RowSnapshot
 from tenbridge.terms.conditions import encode_proven_case_ranges, exclude_cases, find_field_kinds
 from tenbridge.terms.hybrid import plan_lexical_search
-from tenbridge.terms.listed_hits import remove_listed_rows
+from tenbridge.terms.listed_hits import remove_hashed_ids, remove_listed_rows
 from tenbridge.terms.matching import RowMatcher, is_narrowing_due
 from tenbridge.terms.release import NO_ROWS
 from tenbridge.terms.row_sets import (
@@ -276,7 +277,12 @@ def _exclude_record(snapshots: Snapshots, shard_row: ShardRow, chunk: Document) 
     """Return the snapshot of the chunk's shard without its record. A put gives a record consecutive rows."""
     (shard, row), record_id = shard_row, get_record_id(chunk.id)
     rows, first_row = snapshots[shard], row - get_chunk_index(chunk.id)
-    candidates = rows.find_live_rows(max(first_row, 0), first_row + (chunk.chunk_count or 1)).tolist()
+    last_index = (chunk.chunk_count or 1) - 1
+    ends = [(first_row + index, get_record_chunk_id(record_id, index)) for index in (0, last_index)]
+    if not all(0 <= end < rows.row_count and rows.get_id(end).decode() == each for end, each in ends):
+        # A running restore of release 0.2.0 has scattered the chunks.
+        return {shard: remove_hashed_ids(rows, id_hashes.hash_id(record_id), matches_records=True)}
+    candidates = rows.find_live_rows(first_row, first_row + last_index + 1).tolist()
     record_rows = [
         (shard, each) for each in candidates if get_record_id(rows.get_id(each).decode()) == record_id
     ]

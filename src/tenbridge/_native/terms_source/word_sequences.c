@@ -14,25 +14,25 @@ static inline Fingerprint compute_fingerprint(uint64_t hash, uint32_t row) {
     return (Fingerprint){(scaled >> 32) + 1, (uint32_t)scaled >> 25 | CODE_COUNT};
 }
 
-/* Returns the end of the codes that it has written. Only elements of `hashes` with a bit in `is_used` are read. */
-static uint8_t *write_ambiguous_codes(uint8_t *next, const Text *text, uint32_t row) {
+/* Returns the end of the fingerprints that it has written. Only elements of `hashes` with a bit in `is_used` are read. */
+static uint8_t *write_ambiguous_fingerprints(uint8_t *next, const Text *text, uint32_t row) {
     uint64_t hashes[CODE_COUNT * CODE_COUNT], is_used[CODE_COUNT * CODE_COUNT / 64] = {0};
-    bool is_written[CODE_COUNT] = {0};
+    uint64_t is_written[CODE_COUNT * CODE_COUNT / 64] = {0};
     for (const Word *word = text->words; word < text->end; word++) {
         Fingerprint fingerprint = compute_fingerprint(word->hash, row);
         size_t index = fingerprint.code * CODE_COUNT + fingerprint.extension % CODE_COUNT;
         bool has_collision = is_used[index / 64] >> index % 64 & 1 && hashes[index] != word->hash;
         is_used[index / 64] |= UINT64_C(1) << index % 64, hashes[index] = word->hash;
-        if (is_written[fingerprint.code] || !(has_collision || word->continues_amount || word[1].continues_amount)) continue;
-        is_written[fingerprint.code] = true;
-        *next++ = fingerprint.code + CODE_COUNT;
+        if (is_written[index / 64] >> index % 64 & 1 || !(has_collision || word->continues_amount || word[1].continues_amount)) continue;
+        is_written[index / 64] |= UINT64_C(1) << index % 64;
+        *next++ = fingerprint.code + CODE_COUNT, *next++ = fingerprint.extension;
     }
     return next;
 }
 
 void append_sequence(Buffer *sequences, const Text *text, uint32_t row) {
-    if (!reserve_bytes(sequences, 3 * (text->end - text->words) + 1)) return;
-    uint8_t first_extensions[CODE_COUNT] = {0}, *next = write_ambiguous_codes(sequences->data + sequences->size, text, row);
+    if (!reserve_bytes(sequences, 4 * (text->end - text->words) + 1)) return;
+    uint8_t first_extensions[CODE_COUNT] = {0}, *next = write_ambiguous_fingerprints(sequences->data + sequences->size, text, row);
     for (const Word *word = text->words; word < text->end; word++) {
         Fingerprint fingerprint = compute_fingerprint(word->hash, row);
         uint8_t *first = &first_extensions[fingerprint.code];
@@ -159,8 +159,11 @@ static inline void open_sequence(Sequence *sequence, Span content, uint32_t row)
 bool must_contain_words(Span content, uint32_t row, const uint64_t *first, const uint64_t *stop) {
     Sequence sequence;
     open_sequence(&sequence, content, row);
-    for (const uint64_t *value = first; value < stop && sequence.start > content.data; value++)
-        if (memchr(content.data, compute_fingerprint(*value, row).code + CODE_COUNT, sequence.start - content.data)) return false;
+    for (const uint64_t *value = first; value < stop && sequence.start > content.data; value++) {
+        Fingerprint fingerprint = compute_fingerprint(*value, row);
+        for (const uint8_t *pair = content.data; pair + 1 < sequence.start; pair += 2)
+            if (pair[0] == fingerprint.code + CODE_COUNT && pair[1] == fingerprint.extension) return false;
+    }
     return may_contain_reading(&sequence, first, stop);
 }
 

@@ -1,14 +1,14 @@
 /* A fingerprint of each word of each row, in order, which excludes nearly all rows that have a phrase's words but not
  * the phrase. Nothing here needs the GIL.
  *
- *   sequences = (ambiguous_code:u8* (code:u8 [extension:u8])* 0)* padding offset:u64[row_count / SEQUENCE_INTERVAL + 1]
+ *   sequences = ((ambiguous_code:u8 extension:u8)* (code:u8 [extension:u8])* 0)* padding offset:u64[row_count / SEQUENCE_INTERVAL + 1]
  *
  * A word's hash gives its code, from 1 to 127, and its extension, from 128 to 255. The extension is stored only if it
  * differs from that of the row's first word with the same code. So a word takes about 1.2 bytes, yet two words of one
  * row are confused only if both values collide.
  *
- * A row starts with the codes, plus 128, for which that happens, or that stand for a group of an amount. Any other code
- * and extension prove which of the row's words it is.
+ * A row starts with the fingerprints for which that happens, or that stand for a group of an amount. Their codes have 128
+ * added. Any other fingerprint proves which of the row's words it is.
  *
  * Each offset is that of a row whose distance from the segment's start is a multiple of SEQUENCE_INTERVAL.
  */
