@@ -18,6 +18,7 @@ The causes of fixed bugs are in [`bugs/`](bugs/README.md).
 - [Benchmark driver](benchmark-driver.md)
 - [Builds and the scan's tail at 10M documents](full-size-nodes.md)
 - [Bounding the extra load on a queueing site](bounded-amplification.md)
+- [Work that was bounded by a count](bounded-work.md)
 - [A bulk load and other banks' searches](bulk-load-interference.md)
 - [Bulk loading](bulk-loading.md)
 - [Bursts on one machine](burst-cost.md)

@@ -139,6 +139,7 @@ One file per bug, with its cause, fix and test.
 - [A dropout during the evaluation failed both sums](evaluation-dropout-fails-both-sums.md)
 - [Sites send the coordinator more than model updates (open)](evaluation-sums-are-unmasked.md)
 - [Watch events never expired at a bank without a watch](events-outlive-retention.md)
+- [An excluded phrase of a form letter exceeded the read limit (a remainder is open)](excluded-phrase-exceeds-read-limit.md)
 - [A retry with an expired key undid a delete](expired-key-undoes-delete.md)
 - [A CSV export put apostrophes into ordinary text](export-alters-cell-text.md)
 - [Reads beyond the limit failed other users' searches (partly open)](extra-reads-refuse-other-users.md)

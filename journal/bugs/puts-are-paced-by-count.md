@@ -16,11 +16,11 @@ was counted in bytes, and one entry could hold 1 MiB, although a MiB takes this 
 | Numbers of 12; 8; 5; 4 digits | 40; 68; 162; 250 | 2.5; 4.1; 8.0; 11 |
 | Numbers of 3; 2 digits; the latter in a field | 464; 381; 481 | 17; 24; 24 |
 | Numbers of 2 digits between commas; hexadecimal words | 107; 111 | 24; 17 |
-| Numbers of 3 Arabic-Indic digits | 251 | **1.0** |
+| Numbers of 3 Arabic-Indic digits | 251 | 10 |
 
 **Fix.**
 
-- `estimate_indexing_cost` adds the square of the digit groups in each 256 bytes, because each run of groups is a key. It takes about 1 ms per MiB.
+- `estimate_indexing_cost` adds the square of the digit groups in each 256 bytes, because each run of groups is a key. It takes about 1 ms per MiB, or 3.5 in other scripts.
   The backlog and the admitted puts count by it.
 - A put of one document is paced above a cost of 16 KiB. Each order of magnitude has its own queue, so a note does not wait behind a load.
 - From level 2 on, the leader has the gateway halve an entry above a cost of 2 MiB. The decision is a log entry under the put's key, so every retry is split alike.
@@ -40,8 +40,7 @@ build's index would cover every script, but only after the first entries have pa
 
 **Cost.** Such loads now run at the pace of their indexing, 2.5 to 4 times slower. A paced single put has the timeout of a bulk write, 30 s.
 
-**Open.** An entry holds whole records, so one record of several MiB of numbers is still indexed in one step of seconds. Digits of other scripts count as prose,
-and only the measured limit of 8 MiB of index per shard paces them.
+**Open.** An entry holds whole records, so one record of several MiB of numbers is still indexed in one step of seconds. Applying it in parts would show a search a part of the record.
 
 **Tests.** `tests/node/test_put_backpressure.py`, `test_split_put_of_numbers_is_saved_completely_and_only_once`, and
 `test_split_takes_effect_only_before_the_put_and_then_refuses_every_repetition`. `test_largest_record_of_numbers_is_indexed_in_steps_of_bounded_cost` is an expected failure.

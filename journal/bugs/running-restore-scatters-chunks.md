@@ -10,5 +10,6 @@
 One entry in flight was rejected, because it would serialise the embedding of every restore.
 
 **Cost.** An entry can be as large as a put. Records that 0.2.0 scattered stay so, also through a backup, until they are put again.
+A grouped search notices that by the ids at the record's ends, and then hashes the shard's ids to exclude it (`test_record_whose_chunks_an_earlier_restore_has_scattered_is_excluded`).
 
 **Test.** `test_import_gives_each_record_consecutive_rows` in `tests/backup/test_partial_restore.py`.

@@ -18,6 +18,11 @@ Milliseconds for 64 names, the best of five calls on a busy machine:
 | `bin Ali bin Saud Al Saud` | 1,000 mentions | Not run | Failed | 7.4 |
 | | All 64 names | Not run | Failed | Failed |
 
-**Limit.** The last row stays a refusal, because names that repeat a word have factorially many assignments. The message now says to send fewer. A watch still counts such a document as a match, since a miss would be worse.
+**The last row** was fixed later, by three changes of which none sufficed alone. A cache skips an assignment that another order of equal words has reached. After 256 steps per word,
+names are excluded for each block of 16 words, by the words that a match from there can reach. A short text may take 4M steps instead of 65,536, as one of 4,096 words could already.
+The list of all 64 names now takes 90 ms. An undecidable text takes about 0.3 s before its refusal.
 
-**Tests.** `test_names_that_share_words_are_decided` and `test_many_steps_change_no_match` in `tests/terms/test_names.py`.
+**Limit.** A name with nine words that are only two distinct ones still has too many assignments, if a document lists many such names. A watch counts that document as a match, since a miss would be worse.
+
+**Tests.** `test_names_that_share_words_are_decided` and `test_many_steps_change_no_match` in `tests/terms/test_names.py`, and `test_list_of_names_that_repeat_words_matches_each_as_if_it_were_alone`.
+`test_names_with_nine_repeated_words_match_a_list_of_them_all` is an expected failure.
