@@ -102,6 +102,72 @@ class FixedMembersWorkload(StopRecordWorkload):
         pass
 
 
+class ReplayWorkload(StopRecordWorkload):
+    """Few other faults, and a disk that returns with its record after a later process has written.
+
+    Random faults almost never put these steps in order.
+    """
+
+    def __init__(self, cluster):
+        super().__init__(cluster)
+        self._other_fault_rate = self.random.choice((0.0, 0.05, 0.2))
+        self._run_steps(self._generate_replays())
+
+    def inject_fault(self):
+        if self.random.random() < self._other_fault_rate:
+            super().inject_fault()
+
+    def restart_nodes(self):
+        if self.random.random() < self._other_fault_rate:
+            super().restart_nodes()
+
+    def choose_members(self):
+        if self.random.random() < 2 * self._other_fault_rate:
+            super().choose_members()
+
+    def _run_steps(self, steps):
+        if not self.is_healed:
+            self.cluster.schedule(next(steps), self._run_steps, steps)
+
+    def _generate_replays(self):
+        cluster, random = self.cluster, self.random
+        while True:
+            yield random.uniform(1, 3)
+            node, *others = random.sample(self.nodes, len(self.nodes))
+            others.sort(key=lambda each: not each.has_replica)
+            stopped_nodes = [node, others[0]][: random.choice((1, 1, 2))]
+            for each in stopped_nodes:
+                poll_nodes(cluster, each)
+                yield POLL_DURATION_S
+                stop_with_record(cluster, each)
+            backups = {each: each.disk for each in stopped_nodes}
+            if random.random() < 0.3:
+                node.disk = replace(node.disk, stop_record=None)
+            for each in random.sample(others, random.choice((0, 1, 1, 2))):
+                cluster.blocked_links |= {(node.name, each.name), (each.name, node.name)}
+            for each in stopped_nodes:
+                each.start()
+            yield random.uniform(0, 2)
+            if len(stopped_nodes) > 1 and random.random() < 0.5:
+                self._roll_back(others[0], backups[others[0]])
+                yield random.uniform(0, 1)
+            cluster.isolate(others[0])
+            yield random.uniform(0, 2)
+            self.submit_writes()
+            yield 0.1
+            others[1].crash()
+            cluster.blocked_links.clear()
+            self._roll_back(node, backups[node])
+            yield random.uniform(2, 4)
+            others[1].start()
+
+    def _roll_back(self, node, disk):
+        if not any(other.has_lost_data for other in self.nodes if other is not node):
+            self.cluster.counters["replayed_records"] += disk.stop_record is not None
+            node.replace_disk(disk)
+            node.start()
+
+
 class LeaseStopRecordWorkload(MembershipChanges, PlannedRestarts, LeaseChangeWorkload):
     def change_lease_duration(self, node):
         if self.random.random() < 0.7:
@@ -114,8 +180,9 @@ class LossStopRecordWorkload(PlannedRestarts, LossMembershipWorkload):
 
 
 WORKLOAD_TYPES = (
-    *[StopRecordWorkload] * 2,
-    *[FixedMembersWorkload] * 3,
+    StopRecordWorkload,
+    FixedMembersWorkload,
+    *[ReplayWorkload] * 3,
     LeaseStopRecordWorkload,
     LossStopRecordWorkload,
 )

@@ -9,7 +9,6 @@ from tenbridge.replication.core import ReplicaCore
 from tenbridge.replication.messages import RecoveryReply, TokenRequest
 from tenbridge.replication.stop_records import RestartTokens
 from tests.simulation.shard_log_checkers import GuaranteeViolationError
-from tests.simulation.shard_log_membership import change_members, create_replica
 from tests.simulation.shard_log_stop_records import (
     enable_stop_records,
     run_seed,
@@ -17,8 +16,13 @@ from tests.simulation.shard_log_stop_records import (
     stop_for_exec,
 )
 from tests.simulation.test_shard_log_scenarios import SEEDS, cut_link, run_reads, start_cluster, write_entry
-from tests.simulation.test_voter_counterexamples import LOSS, roll_back, run_traffic
-from tests.simulation.voter_scenarios import demote_node, get_configuration
+from tests.simulation.test_voter_counterexamples import (
+    LOSS,
+    roll_back,
+    roll_back_after_two_changes,
+    run_traffic,
+)
+from tests.simulation.voter_scenarios import demote_node
 
 
 def start_site(seed=0, spare_count=1):
@@ -188,19 +192,7 @@ def run_rollback_after_two_changes():
         recipient == issuer.name or not isinstance(message, TokenRequest)
     )
     stop_after_poll(cluster, stopped)
-    backup = stopped.disk
-    change_members(cluster, [leader.name, spare.name], [stopped.name, issuer.name])
-    create_replica(spare)
-    cluster.run_until(lambda: issuer.name in get_configuration(cluster).learners, timeout_s=30)
-    cluster.isolate(issuer)
-    stopped.start()
-    change_members(cluster, [leader.name, stopped.name], [issuer.name, spare.name])
-    cluster.run_until(lambda: spare.name in get_configuration(cluster).learners)
-    spare.crash()
-    write_entry(cluster)
-    roll_back(cluster, stopped, backup, leader)
-    if stopped.core.recovery.is_complete:
-        raise GuaranteeViolationError("durability", f"{stopped.name} has recovered without the last write")
+    roll_back_after_two_changes(cluster, leader, stopped, issuer, spare)
 
 
 def run_rollback_to_a_running_process():
@@ -271,6 +263,12 @@ def promote_learner_without_a_quorum(monkeypatch):
         self.leadership.append_entry(encode_configuration(create_configuration([self.name, name])), now)
 
     monkeypatch.setattr(ReplicaCore, "replace_silent_voter", replace_silent_voter)
+
+
+def test_random_replays_lose_a_write_without_the_confirmation(monkeypatch):
+    trust_any_record(monkeypatch)
+    with pytest.raises(GuaranteeViolationError, match=f"{LOSS}|single_leader"):
+        list(map(run_seed, range(63)))
 
 
 @pytest.mark.parametrize(

@@ -351,6 +351,10 @@ def run_stop_notice_from_before_two_changes():
     cluster, leader, stopped, holder, spare = start_cluster(spare_count=1)
     cluster.send_messages(stopped.name, stopped.core.create_stop_notice([holder.name]))
     stopped.crash()
+    roll_back_after_two_changes(cluster, leader, stopped, holder, spare)
+
+
+def roll_back_after_two_changes(cluster, leader, stopped, holder, spare):
     backup = stopped.disk
     change_members(cluster, [leader.name, spare.name], [stopped.name, holder.name])
     create_replica(spare)
