@@ -66,6 +66,19 @@ def count_records(cluster, site, kind, request_ids):
     return len({request_id for request_id, _ in counts}.intersection(request_ids))
 
 
+def wait_for_export(cluster, site, kind, request_ids):
+    """Return the `count_records` of the first export that does not announce a pending recovery."""
+
+    def try_export():
+        try:
+            return [count_records(cluster, site, kind, request_ids)]
+        except AssertionError as error:
+            if "try again" not in str(error) and "cannot ask" not in str(error):
+                raise
+
+    return wait_until(try_export)[0]
+
+
 @pytest.mark.parametrize(("name", "kind"), [(GATEWAY, "request"), ("site-01-node-0", "foreign_search")])
 def test_records_survive_the_loss_of_their_disk(cluster, gateway, name, kind):
     site, request_ids = cluster.get_process(name).site, []
@@ -74,7 +87,7 @@ def test_records_survive_the_loss_of_their_disk(cluster, gateway, name, kind):
         request_ids.extend(send_searches(gateway))
         cluster.wipe(name)
         restore_cluster(cluster)
-        wait_until(lambda: count_records(cluster, site, kind, request_ids) == len(request_ids))
+        assert wait_for_export(cluster, site, kind, request_ids) == len(request_ids)
     run_command("audit", "verify", cluster.directory)
 
 
@@ -92,7 +105,7 @@ def test_recovered_records_survive_the_loss_of_their_holder(cluster, gateway):
     )
     cluster.wipe(log.parents[3].name)
     restore_cluster(cluster)
-    wait_until(lambda: count_records(cluster, SITE, "request", request_ids) == len(request_ids))
+    assert wait_for_export(cluster, SITE, "request", request_ids) == len(request_ids)
     exported = run_command(
         "audit", "export", cluster.directory, "--request-id", request_ids[0], "--kind", "request"
     )

@@ -251,3 +251,14 @@ def test_restore_keeps_later_withdrawals_revocations_and_restrictions(start_clus
         pytest.raises(AuthenticationError, match="revoked"),
     ):
         client.read_documents(["report"])
+
+
+def test_refused_reopening_accepts_no_revived_item(cluster, tmp_path):
+    (admin, loader), path = create_clients(cluster), tmp_path / "backup"
+    put_all(loader, ["deleted"], "old")
+    admin.create_backup(path)
+    loader.delete_document("deleted")
+    restore_from_nothing(cluster, path)
+    with pytest.raises(ConflictError):
+        admin.change_policy(reopen=True, accept_revived=True, if_closure_id=1)
+    assert list_revived_items(admin) == {"deleted": "deleted"}

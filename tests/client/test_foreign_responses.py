@@ -7,6 +7,7 @@ import pytest
 import tenbridge
 from tenbridge import errors
 from tenbridge.cluster.readiness import ReadinessProbe
+from tenbridge.cluster.resizing import confirm_wiped_nodes
 from tenbridge.protocol.api import CancellationRequest
 from tests.client.test_clients import create_search_reply
 from tests.support.commands import run_command
@@ -117,3 +118,9 @@ def test_command_names_the_foreign_response(start_server, credentials, arguments
 def test_foreign_response_is_not_readiness(start_server, credentials, reply):
     with closing(ReadinessProbe({start_server(reply, reply).url: "t"}, credentials / "ca.pem")) as probe:
         assert "not the response of a gateway" in probe.find_blocker()
+
+
+def test_local_resize_ends_at_a_gateway_without_the_route_for_wiped_nodes(start_server, create_client):
+    server = start_server((404, {"code": "not_found", "unknown_path": True}))
+    confirm_wiped_nodes(create_client(server), ["node-3"])
+    assert len(server.requests) == 1

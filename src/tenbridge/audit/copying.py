@@ -25,7 +25,7 @@ from tenbridge.audit.copy_store import find_lost_files, get_file_name
 from tenbridge.audit.log import AuditLog
 from tenbridge.audit.retention import is_deleted_by_retention
 from tenbridge.clock import read_clock
-from tenbridge.errors import TenbridgeError, UnavailableError
+from tenbridge.errors import TenbridgeError, UnavailableError, UnsupportedMethodError
 from tenbridge.protocol import audit_copies as methods
 from tenbridge.protocol.audit_copies import ORIGIN_SEPARATOR, CopyList, CopyPart, CopyRelease
 from tenbridge.protocol.method import Empty
@@ -37,7 +37,11 @@ logger = logging.getLogger(__name__)
 CHECK_INTERVAL_S = 0.5
 SYNC_INTERVAL_S = 5.0
 CALL_TIMEOUT_S = 2.0
+# With `CHECK_INTERVAL_S` and the transfer of the current file, a failed holder is replaced within 3 s.
+CHECK_TIMEOUT_S = 1.5
 RELEASE_TIMEOUT_S = 10.0
+# How long a query waits for the recovery of lost files. It must end before a gateway's read of a node.
+RECOVERY_WAIT_S, RECOVERY_POLL_INTERVAL_S = 5.0, 0.05
 # A silent node's complete copies count for this long, so that its restart causes no transfer of old files.
 MAX_HOLDER_SILENCE_S = 300.0
 # A transfer's size, and the pause after it. Together they allow 50 MB/s.
@@ -54,9 +58,16 @@ class AuditCopier:
         # The blocks that are written while a new holder gets the earlier ones.
         self._backlog: list[WrittenBlock] | None = None
         self._listings: dict[Peer, tuple[float, CopyList]] = {}
+        self._ranked_peers: list[Peer] = []
         self._sync_time = -math.inf
         self._wake_event = asyncio.Event()
-        audit.on_block = self._send_block
+        # By node that has answered: the ids of its copies with blocks that this process has lost.
+        self._lost_ids: dict[str, set[str]] = {}
+        # The start of the last complete listing.
+        self._listing_time = -math.inf
+        # The nodes that may hold all of an earlier log.
+        self._possible_holders = {peer.name for peer in site.peers if audit.has_new_chain} - {self._name}
+        audit.on_block, audit.describe_recovery = self._send_block, self._describe_recovery
         tasks.run_periodically(self._check_copies, CHECK_INTERVAL_S, "copy the audit log", self._wake_event)
 
     def _send_block(self, block: WrittenBlock) -> None:
@@ -69,20 +80,45 @@ class AuditCopier:
                 methods.STREAM_AUDIT_BLOCK, CopyPart(block.file_id, block.offset, block.content)
             )
 
+    async def _describe_recovery(self) -> str | None:
+        """Return None once the nodes serve every record that this process has lost."""
+        start_time, min_listing_time = read_clock(), -math.inf
+        if self._list_unasked_nodes():
+            min_listing_time, self._sync_time = start_time, -math.inf
+            self._wake_event.set()
+        while self._listing_time <= min_listing_time or any(self._lost_ids.values()):
+            if read_clock() >= start_time + RECOVERY_WAIT_S:
+                return "the nodes may hold records that it has lost, and do not serve them yet; try again"
+            await asyncio.sleep(RECOVERY_POLL_INTERVAL_S)
+        names = ", ".join(self._list_unasked_nodes())
+        return f"it started without a log, and cannot ask {names} for an earlier one" if names else None
+
+    def _list_unasked_nodes(self) -> list[str]:
+        names = self._possible_holders - self._lost_ids.keys()
+        return [peer.name for peer in self._site.peers if peer.name in names]
+
     async def _check_copies(self) -> None:
         if (block := self._audit.last_block) is None:
             return
         if (holder := self._holder) is not None and block is not self._confirmed_block:
-            size = 0
-            with suppress(TenbridgeError):
-                part = CopyPart(block.file_id, 0, b"")
-                size = await holder.call(methods.SYNC_AUDIT_COPY, part, CALL_TIMEOUT_S)
+            try:
+                size = await holder.call(
+                    methods.SYNC_AUDIT_COPY, CopyPart(block.file_id, 0, b""), CHECK_TIMEOUT_S
+                )
+            except TenbridgeError:
+                # A listing would wait for the failed node again.
+                await self._start_stream([peer for peer in self._ranked_peers if peer is not holder])
+                if self._holder is not None:
+                    self._confirmed_block = block
+                    return
+                size = 0
             self._holder, self._confirmed_block = holder if size >= block.end_offset else None, block
         if self._holder is None or read_clock() >= self._sync_time + SYNC_INTERVAL_S:
             await self._sync_copies(block)
 
     async def _sync_copies(self, streamed_block: WrittenBlock) -> None:
-        if not (peers := await self._list_copies()):
+        self._ranked_peers = peers = await self._list_copies()
+        if not peers:
             self._holder = None
             return
         listings: dict[Peer | None, CopyList] = {peer: self._listings[peer][1] for peer in peers}
@@ -117,10 +153,17 @@ class AuditCopier:
         peers = [peer for peer in self._site.peers if peer.name != self._name]
 
         async def call_node(peer: Peer) -> None:
-            with suppress(TenbridgeError):
-                self._listings[peer] = (
-                    now,
-                    await peer.call(methods.LIST_AUDIT_COPIES, Empty(), CALL_TIMEOUT_S),
+            try:
+                listing = await peer.call(methods.LIST_AUDIT_COPIES, Empty(), CALL_TIMEOUT_S)
+            except UnsupportedMethodError:
+                # A node of the previous release serves no copies.
+                self._lost_ids[peer.name] = set()
+            except TenbridgeError:
+                return
+            else:
+                self._listings[peer] = now, listing
+                self._lost_ids[peer.name] = await asyncio.to_thread(
+                    _find_lost_ids, self._directory, listing.sizes
                 )
 
         def rank_node(peer: Peer) -> tuple[bool, bool, int]:
@@ -132,6 +175,10 @@ class AuditCopier:
             )
 
         await asyncio.gather(*map(call_node, peers))
+        self._lost_ids = {
+            peer.name: self._lost_ids[peer.name] for peer in peers if peer.name in self._lost_ids
+        }
+        self._listing_time = now
         self._listings = {
             peer: each
             for peer, each in self._listings.items()
@@ -147,7 +194,7 @@ class AuditCopier:
             backlog: list[WrittenBlock] = []
             self._backlog = backlog
             try:
-                if not await self._transfer_file(peer, block.file_id, block.end_offset):
+                if not await self._transfer_file(peer, block.file_id, block.end_offset, pause_s=0):
                     continue
             finally:
                 self._backlog = None
@@ -168,7 +215,9 @@ class AuditCopier:
                 return peer
         return None
 
-    async def _transfer_file(self, peer: Peer, file_id: str, size: int) -> bool:
+    async def _transfer_file(
+        self, peer: Peer, file_id: str, size: int, pause_s: float = PART_PAUSE_S
+    ) -> bool:
         """Return whether `peer` has the first `size` bytes."""
         listing = self._listings[peer][1]
         offset, is_exposed = listing.sizes.get(file_id, 0), file_id in listing.exposed_ids
@@ -187,7 +236,7 @@ class AuditCopier:
             offset, is_exposed = new_offset, False
             listing.sizes[file_id] = offset
             if offset < size:
-                await asyncio.sleep(PART_PAUSE_S)
+                await asyncio.sleep(pause_s)
         return True
 
     async def _release_copies(self, file_id: str, peers: list[Peer]) -> None:
@@ -196,6 +245,7 @@ class AuditCopier:
                 release = await asyncio.to_thread(_create_release, self._directory, file_id, copy_bytes)
                 with suppress(TenbridgeError):
                     await peer.call(methods.RELEASE_AUDIT_COPY, release, RELEASE_TIMEOUT_S)
+                    self._lost_ids[peer.name].discard(file_id)
 
 
 def compute_ring_distance(owner: str, holder: str) -> int:
@@ -227,8 +277,21 @@ def _read_part(directory: Path, file_id: str, offset: int, byte_count: int) -> b
         return file.read(byte_count)
 
 
+def _find_lost_ids(directory: Path, copy_sizes: dict[str, int]) -> set[str]:
+    """Return the ids of the copies that are longer than this process's file, unless it has deleted that."""
+    return {
+        file_id
+        for file_id, size in copy_sizes.items()
+        if size and not (_is_expired(directory, file_id) or _read_part(directory, file_id, size - 1, 1))
+    }
+
+
+def _is_expired(directory: Path, file_id: str) -> bool:
+    return ORIGIN_SEPARATOR not in file_id and is_deleted_by_retention(directory / get_file_name(file_id))
+
+
 def _create_release(directory: Path, file_id: str, copy_bytes: int) -> CopyRelease:
-    if ORIGIN_SEPARATOR not in file_id and is_deleted_by_retention(directory / get_file_name(file_id)):
+    if _is_expired(directory, file_id):
         return CopyRelease(file_id, copy_bytes, None)
     content = _read_part(directory, file_id, 0, copy_bytes)
     return CopyRelease(file_id, len(content), hashlib.sha256(content).digest())

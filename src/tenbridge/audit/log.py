@@ -11,14 +11,14 @@ import math
 import os
 import time
 from abc import ABC, abstractmethod
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 from pathlib import Path
 from typing import Any
 
 import msgspec
 
 from tenbridge.audit.background_writer import BackgroundWriter
-from tenbridge.audit.chain import ChainWriter, WrittenBlock
+from tenbridge.audit.chain import ChainWriter, WrittenBlock, list_files
 from tenbridge.audit.directories import describe_former_logs, record_directory
 from tenbridge.audit.reading import PageStarts, read_chunk
 from tenbridge.audit.retention import enforce_retention
@@ -174,6 +174,9 @@ class AuditLog(AuditRecorder):
         # Gets each durable block before those callbacks.
         self.on_block: Callable[[WrittenBlock], object] = lambda block: None
         self.last_block: WrittenBlock | None = None
+        # Says why the records that this process has lost may not be served by another one.
+        self.describe_recovery: Callable[[], Awaitable[str | None]] | None = None
+        self.has_new_chain = not list_files(self.directory)
 
     @property
     def is_stalled(self) -> bool:
@@ -230,13 +233,17 @@ class AuditLog(AuditRecorder):
         """Return this log's part of a page. Reads run one at a time, to limit their effect on searches."""
         cursor, name = query.cursor or {}, self.process_name
         end_sequence, is_complete = cursor.get(name + CURSOR_END_SUFFIX), True
+        recovery_problem = None
         if end_sequence is None:
+            # A disk that stalls the flush must not add to this wait.
+            recovery = asyncio.ensure_future(self.describe_recovery()) if self.describe_recovery else None
             try:
                 await asyncio.wait_for(self.persist_records(), QUERY_FLUSH_TIMEOUT_S)
             except (UnavailableError, TimeoutError):
                 # A failed disk must not hide the records that are already on it.
                 is_complete = False
             end_sequence = self._writer.next_sequence
+            recovery_problem = await recovery if recovery else None
         async with self._read_lock:
             chunk = await asyncio.to_thread(
                 read_chunk,
@@ -249,6 +256,7 @@ class AuditLog(AuditRecorder):
                 cursor.get(name + CURSOR_OFFSET_SUFFIX, 0),
             )
         problems = [chunk.problem or (None if is_complete else "its newest records could not be written yet")]
+        problems.append(recovery_problem)
         if self._former_directories:
             problems.append(await asyncio.to_thread(describe_former_logs, self._former_directories))
         return msgspec.structs.replace(chunk, problem="; ".join(filter(None, problems)) or None)

@@ -1,6 +1,7 @@
 """Commands that verify, archive and export audit logs."""
 
 from collections.abc import Callable, Iterable, Iterator
+from contextlib import suppress
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any, TypeVar
@@ -150,6 +151,13 @@ def _read_site(
     include_nodes = True
     read_gateways: set[str] = set()
     known_gateways: set[str] = set()
+    for url in endpoint.urls[1:]:
+        # A gateway that has lost its log answers once the nodes serve it, which must precede their reading.
+        with (
+            Client(url, endpoint.token, endpoint.ca_file, read_retry_timeout_s=0) as client,
+            suppress(UnavailableError),
+        ):
+            _merge_problems(problems, client.query_audit(limit=1, include_nodes=False).problems)
     for url in endpoint.urls:
         arguments: dict[str, Any] = msgspec.structs.asdict(query) | {"include_nodes": include_nodes}
         with Client(url, endpoint.token, endpoint.ca_file) as client:

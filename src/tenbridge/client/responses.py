@@ -74,7 +74,8 @@ def _restore_problem(response: httpx.Response) -> TenbridgeError:
     if "unknown_path" in fields:
         # This 404 says nothing about a document or version: the URL is wrong, or a proxy changed the path.
         return UnexpectedResponseError(
-            f"{problem.detail} at server={response.url.netloc.decode()}; check the URL", status=problem.status
+            f"{problem.detail} at server={response.url.netloc.decode()}; check the URL and release",
+            status=problem.status,
         )
     error = restore_error(problem.code, problem.detail, fields)
     if type(error) is TenbridgeError:

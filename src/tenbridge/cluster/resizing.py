@@ -22,6 +22,7 @@ from tenbridge.errors import (
     DeadlineExceededError,
     NotFoundError,
     UnavailableError,
+    UnexpectedResponseError,
     UnsupportedMethodError,
 )
 from tenbridge.files import write_atomically
@@ -152,11 +153,16 @@ def resize_local_site(
             if (site.data_directory / name).exists():
                 discard_shard_data(site.data_directory / name)
         launcher.update_site(site)
-        # A gateway of the previous release has no such route, and its site lists no unwiped node.
-        with open_admin_client(site, directory) as client, suppress(NotFoundError, UnsupportedMethodError):
-            for name in removed_names:
-                client.confirm_wiped_node(name)
+        with open_admin_client(site, directory) as client:
+            confirm_wiped_nodes(client, removed_names)
     return placement
+
+
+def confirm_wiped_nodes(client: Client, names: list[str]) -> None:
+    # A gateway of the previous release has no such route, and its site lists no unwiped node.
+    with suppress(NotFoundError, UnexpectedResponseError, UnsupportedMethodError):
+        for name in names:
+            client.confirm_wiped_node(name)
 
 
 def _select_nodes(

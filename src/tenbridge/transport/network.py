@@ -149,6 +149,15 @@ class Network:
         outgoing = [connection for peer in self._peers.values() for connection in peer.list_connections()]
         return [*self._dispatcher.connections, *outgoing]
 
+    def list_former_release_callers(self) -> set[str]:
+        """Return the processes of this site that are connected with the previous release's wire version."""
+        return {
+            each.remote_identity.name
+            for each in self._dispatcher.connections
+            if each.wire_version < max(WIRE_VERSIONS.values())
+            and each.remote_identity.site == self.identity.site
+        }
+
     def get_peer(self, name: str) -> Peer:
         return self._peers[name]
 

@@ -155,8 +155,10 @@ class AdminRoutes:
         if "excluded_terms" in recorded:
             recorded["excluded_term_count"] = len(recorded.pop("excluded_terms"))
         await self._record_change("policy_change", request, is_deferrable=is_deferrable, change=recorded)
-        if change.reopen and (await self._read_policy()).closed_reason:
-            await self._require_repeated_removals(change.accept_revived)
+        if change.reopen and (policy := await self._read_policy()).closed_reason:
+            # A further loss has revived items that the administrator has not seen, and refuses the change.
+            is_reviewed = change.if_closure_id in (None, policy.closure_revision)
+            await self._require_repeated_removals(change.accept_revived and is_reviewed)
         change = msgspec.structs.replace(change, accept_revived=False)
         outcome = await self._commit_action(write, PolicyUpdate(change, self._network.list_foreign_sites()))
         await self._save_policy_copy()

@@ -58,6 +58,7 @@ class AuditRoutes:
         cursor: dict[str, int] = {}
         problems: dict[str, str] = {}
         unread_processes: set[str] = set()
+        failed_nodes: set[str] = set()
 
         async def read_log(key: str) -> None:
             process, is_recovered, _ = key.partition(RECOVERED_SEPARATOR)
@@ -78,6 +79,7 @@ class AuditRoutes:
                 return
             except TenbridgeError as error:
                 problems[process] = error.detail
+                failed_nodes.add(process)
                 return
             records.extend(chunk.records)
             if chunk.next_block is not None:
@@ -95,7 +97,17 @@ class AuditRoutes:
             processes = [
                 name for name in query.cursor if not name.endswith((CURSOR_END_SUFFIX, CURSOR_OFFSET_SUFFIX))
             ]
-        await asyncio.gather(*map(read_log, processes))
+        # A process answers once the nodes have recovered what it has lost, so their copies are read last.
+        for is_recovered in (False, True):
+            keys = [each for each in processes if (RECOVERED_SEPARATOR in each) == is_recovered]
+            # A node that has just failed is not awaited twice.
+            await asyncio.gather(
+                *[
+                    read_log(each)
+                    for each in keys
+                    if each.partition(RECOVERED_SEPARATOR)[0] not in failed_nodes
+                ]
+            )
         page = AuditPage(
             records=records,
             cursor=cursor or None,

@@ -35,7 +35,7 @@ MAX_QUEUED_WRITES = 32
 
 class AuditCopyService:
     def __init__(self, network: Network, audit: AuditLog, tasks: TaskSet) -> None:
-        self._store = CopyStore(audit.directory)
+        self._store, self._network = CopyStore(audit.directory), network
         # One thread, so that a reply covers every block that was streamed before the call.
         self._executor = ThreadPoolExecutor(1, "audit copies")
         self._executor.submit(self._store.truncate_unsynced_ends)
@@ -96,6 +96,11 @@ class AuditCopyService:
         return replace(reply, unread_processes=active_processes + incomplete_owners)
 
     async def _expose_copies(self) -> None:
+        # A process of release 0.2.0 lists no copies, but serves its own log.
+        for process in self._network.list_former_release_callers():
+            self._missed_sync_counts[process] = 0
+            for file_id in (await self._call_store(self._store.list_copies, process))[1]:
+                await self._call_store(self._store.extend_copy, process, CopyPart(file_id, 0, b""))
         for process in {*await self._call_store(self._store.list_processes), *self._missed_sync_counts}:
             self._missed_sync_counts[process] += 1
             if self._missed_sync_counts[process] > MAX_MISSED_SYNC_COUNT:
