@@ -18,7 +18,7 @@ Milliseconds for 64 names, the best of five calls on a busy machine:
 | `bin Ali bin Saud Al Saud` | 1,000 mentions | Not run | Failed | 7.4 |
 | | All 64 names | Not run | Failed | Failed |
 
-**The last row** was fixed later, by three changes of which none sufficed alone. A cache skips an assignment that another order of equal words has reached. After 256 steps per word,
+**The last row** was fixed later, by three changes. The first and the last together did not suffice. A cache skips an assignment that another order of equal words has reached. After 256 steps per word,
 names are excluded for each block of 16 words, by the words that a match from there can reach. A short text may take 4M steps instead of 65,536, as one of 4,096 words could already.
 The list of all 64 names now takes 90 ms. An undecidable text takes about 0.3 s before its refusal.
 

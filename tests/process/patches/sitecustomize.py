@@ -276,9 +276,11 @@ def simulate_unreachable_peers():
 
 
 def simulate_slow_embedding():
-    """A put embeds 20,000 characters per second, about the rate of a small transformer."""
+    """A put embeds 20,000 characters per second, about the rate of a small transformer, and has 10 s."""
+    from tenbridge.gateway.writes import writer
     from tenbridge.node.documents import service
 
+    writer.BULK_WRITE_TIMEOUT_S = writer.WRITE_TIMEOUT_S
     embed_texts = service._embed_texts
 
     def embed_texts_slowly(encoders, texts):
