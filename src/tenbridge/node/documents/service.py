@@ -74,6 +74,8 @@ MAX_WAITING_CHARACTERS = 128 * 1024 * 1024
 BACKPRESSURE_DELAY_S = 0.02
 # Below this, a fast encoder finishes sooner than a thread could start.
 MAX_INLINE_CHARACTERS = 4_096
+# About 3 s for a small transformer on one core.
+MAX_SLOW_BUILDING_CHARACTERS = 32 * 1024
 EMBEDDING_THREAD_COUNT = 3
 PAIR_UPDATE_INTERVAL_S = 1.0
 
@@ -252,14 +254,23 @@ class DocumentService:
             raise VersionNotReadyError("the site has not yet received its first model")
         active, building = replica.record.active, replica.record.building
         encoders = {active.sha256: self._slots.get_encoder(active.sha256)}
-        if building is not None and building.sha256 in self._slots.encoders:
-            encoders[building.sha256] = self._slots.encoders[building.sha256]
         character_count = sum(map(len, texts))
+        if building is not None and (encoder := self._slots.encoders.get(building.sha256)) is not None:
+            # A running load has sized its batches for the active encoder.
+            is_too_slow = encoders[active.sha256].is_fast and not encoder.is_fast
+            is_deferrable = is_too_slow and character_count > MAX_SLOW_BUILDING_CHARACTERS
+            if not (is_deferrable and self._is_backfill_running(building.sha256)):
+                encoders[building.sha256] = encoder
         if character_count <= MAX_INLINE_CHARACTERS and all(encoder.is_fast for encoder in encoders.values()):
             return _embed_texts(encoders, texts)
         with self._count_waiting_characters(character_count):
             key = (hashlib.sha256(_encode(texts)).digest(), *encoders)
             return await self._embedding_jobs.run_job(key, partial(_embed_texts, encoders, texts))
+
+    def _is_backfill_running(self, sha256: str) -> bool:
+        """Otherwise the site may have reported that version as ready, and must keep its index complete."""
+        index, replicas = self._shards.get_index(sha256), self._shards.serving_replicas
+        return index is None or not all(index.is_complete(each.shard, each.rows) for each in replicas)
 
     @contextmanager
     def _count_waiting_characters(self, character_count: int) -> Iterator[None]:
