@@ -466,6 +466,7 @@ One file per bug, with its cause, fix and test.
 - [Refused, broad and retried creations of watches had side effects](watch-creation-faults.md)
 - [Watches judged earlier writes under the current policy](watch-misjudges-policy-changes.md)
 - [Watches and webhooks stopped unnoticed](watch-stops-unnoticed.md)
+- [A webhook's signed URL was rewritten](webhook-url-is-rewritten.md)
 - [A withdrawn approval read as declined](withdrawn-approval-reads-declined.md)
 - [A workbook's flag or id was misread, so a row was shared or lost](workbook-flags-and-ids-are-misread.md)
 - [The worker wrote into a live database](worker-writes-into-live-database.md)

@@ -18,7 +18,15 @@ and the slow one had applied 183 of 256 entries when the put had timed out.
 
 **A wrong guess** was that campaigns expire before the slow node has stored its vote. Without a load, the same stop failed no put or search.
 
-**Not fixed.** Pacing by the slow follower would bound the stall, but would let one slow disk set the rate of every load. It was not tried.
+**Not fixed.** Two remedies were tried in the simulator, with 1,000 writes beside a follower with a 1 s fsync, and then the stop of the other follower:
+
+| Variant | The load, s | The stall, s |
+|---|---:|---:|
+| Unchanged | 4.5 | 474 |
+| A window of 4 or 16 times the size for a follower that is behind | 4.5 | 107, 26 |
+| The slow follower paces the leader | 288 | 2.5 |
+
+Pacing lets one slow disk set the rate of every load, so one fault would cost more than its replica. A wider window only divides the stall, and the eight shards' windows already take half of a connection's send buffer.
 No run returned a wrong result.
 
 **Test.** The expected failure `test_slow_node_and_one_peer_serve_directly_after_a_load` in `tests/known_issues/test_shard_outages.py`, in virtual time. The figures above are from its predecessor on real processes.

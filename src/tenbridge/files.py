@@ -2,6 +2,7 @@
 
 import ctypes
 import errno
+import logging
 import os
 import re
 import secrets
@@ -14,6 +15,8 @@ from types import BuiltinFunctionType
 from typing import BinaryIO
 
 from tenbridge.errors import ConflictError
+
+logger = logging.getLogger(__name__)
 
 # The log's fsync waits for the writes that are queued before it, so a large file is flushed in steps.
 SYNC_INTERVAL_BYTES = 4 * 1024**2
@@ -65,6 +68,17 @@ def sync_path(path: Path) -> None:
         os.fsync(descriptor)
     finally:
         os.close(descriptor)
+
+
+def read_state_bytes(path: Path) -> bytes:
+    """Return no bytes after a read error of the disk, so that the caller treats the file as corrupt."""
+    try:
+        return path.read_bytes()
+    except OSError as error:
+        if error.errno != errno.EIO:
+            raise
+        logger.error("cannot read %s: %s", path, error)
+        return b""
 
 
 def punch_hole(descriptor: int, offset: int, size: int) -> None:

@@ -55,7 +55,7 @@ def measure_load_rate(cluster, texts, duration_s):
     return next(counter) / (time.monotonic() - start_time)
 
 
-@pytest.mark.xfail(reason="puts wait until the leader resigns", raises=KnownIssueError, strict=False)
+@pytest.mark.xfail(reason="puts wait until the leader resigns", raises=KnownIssueError, strict=True)
 def test_stalled_builds_of_one_replica_in_three_do_not_delay_bulk_puts(cluster):
     loader, texts = cluster.create_client(role="loader"), create_prose_texts()
     Path(f"{get_data_directory(cluster, SLOW_NODE) / 'terms'}.hang-fsync").touch()
@@ -64,7 +64,8 @@ def test_stalled_builds_of_one_replica_in_three_do_not_delay_bulk_puts(cluster):
         start_time = time.monotonic()
         assert loader.put_documents(documents).acknowledged == len(texts)
         with detect_known_issue():
-            assert time.monotonic() - start_time < 2
+            # A resignation takes over 2 s, so it cannot end while puts of this duration fill the backlog.
+            assert time.monotonic() - start_time < 0.5
 
 
 def test_load_beside_a_slow_node_reaches_half_the_rate_without_it(cluster):

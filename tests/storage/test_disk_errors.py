@@ -1,4 +1,4 @@
-"""An unreadable log segment, and a model that does not fit the disk."""
+"""Unreadable files, and a model that does not fit the disk."""
 
 import asyncio
 import errno
@@ -6,13 +6,19 @@ import io
 import shutil
 from pathlib import Path
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 
+from tenbridge.errors import CorruptionError
 from tenbridge.protocol.versions import READ_MODEL
 from tenbridge.replication.messages import Position
 from tenbridge.replication.segments import SegmentedLog
 from tenbridge.storage import models
+from tenbridge.storage.generation import read_generation, write_generation
+from tenbridge.storage.placement import read_placement
+from tenbridge.storage.record_file import RECORD_FILE, RecordFile
+from tenbridge.storage.state_file import StateFile
 from tests.replication.test_segments import write_entries
 
 
@@ -46,6 +52,21 @@ def test_unreadable_segment_counts_as_lost_entries_only_on_request(tmp_path, mon
     stored = SegmentedLog(tmp_path / "log", 300).load(skips_read_errors=True)
     assert 0 < len(stored.entries) < len(entries)
     assert stored.is_incomplete(Position(0, 0))
+
+
+def test_unreadable_state_file_counts_as_a_corrupt_one(tmp_path, monkeypatch):
+    StateFile(tmp_path / "state", int).write_value(7)
+    write_generation(tmp_path, 7)
+    for name in (RECORD_FILE, "placement.json", "log.synced"):
+        (tmp_path / name).write_bytes(b"content")
+    for path in list(tmp_path.iterdir()):
+        fail_reads(monkeypatch, path)
+    RecordFile(tmp_path).restore_record(adopt_record := Mock())
+    assert not adopt_record.called
+    assert (StateFile(tmp_path / "state", int).value, read_placement(tmp_path)) == (None, None)
+    assert not SegmentedLog(tmp_path / "log", 300).load().entries
+    with pytest.raises(CorruptionError, match="generation is corrupt"):
+        read_generation(tmp_path)
 
 
 @pytest.mark.parametrize(("model_bytes", "required_bytes"), [(100, 200), (5_000, 6_000)])

@@ -7,7 +7,7 @@ import zlib
 from contextlib import suppress
 from pathlib import Path
 
-from tenbridge.files import write_atomically
+from tenbridge.files import read_state_bytes, write_atomically
 from tenbridge.protocol.data_loss import VERIFY_SITE_ID
 from tenbridge.service import TaskSet
 from tenbridge.transport.network import SiteClient
@@ -44,14 +44,14 @@ class SiteIdWitness:
         """Return "" if the file is absent or corrupt. A file of an earlier release gets its checksum."""
         if not self._path.exists():
             return ""
-        content = self._path.read_bytes()
+        content = read_state_bytes(self._path)
         if re.fullmatch(rb"[0-9a-f]{16}", content):
             if not self._checksum_path.exists():
                 # A full disk postpones the checksum to the next start.
                 with suppress(OSError):
                     self._save_site_id(content)
                 return content.decode()
-            if self._checksum_path.read_bytes() == _compute_checksum(content):
+            if read_state_bytes(self._checksum_path) == _compute_checksum(content):
                 return content.decode()
         logger.warning("ignoring the corrupt file %s", self._path)
         return ""

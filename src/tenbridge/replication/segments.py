@@ -11,6 +11,7 @@ after a power loss, and then recovers like an old disk.
 """
 
 import errno
+import io
 import logging
 import os
 import struct
@@ -22,7 +23,7 @@ from pathlib import Path
 from typing import BinaryIO, NamedTuple
 
 from tenbridge.errors import CorruptionError
-from tenbridge.files import list_matching_paths, remove_temporary_files, sync_path
+from tenbridge.files import list_matching_paths, read_state_bytes, remove_temporary_files, sync_path
 from tenbridge.replication.appender import LogAppend
 from tenbridge.replication.log import LOST_POSITION, LogWrite, StoredLog
 from tenbridge.replication.messages import Entry, Position
@@ -143,9 +144,9 @@ class SegmentedLog:
 
     def _read_synced_position(self) -> Position:
         if self._synced_position_path.exists():
-            with self._synced_position_path.open("rb") as file:
-                if (record := _read_record(file, 0)) is not None:
-                    return Position(record.term, record.log_index)
+            content = io.BytesIO(read_state_bytes(self._synced_position_path))
+            if (record := _read_record(content, 0)) is not None:
+                return Position(record.term, record.log_index)
         return Position(0, 0)
 
     def _write_synced_position(self, position: Position) -> None:

@@ -6,7 +6,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from tenbridge.errors import CorruptionError
-from tenbridge.files import write_atomically
+from tenbridge.files import read_state_bytes, write_atomically
 from tenbridge.protocol.generations import GENERATION_DURATION_MS
 
 _FILE_NAME = "generation"
@@ -19,7 +19,7 @@ def read_clock_generation() -> int:
 def read_generation(data_directory: Path) -> int:
     path = data_directory / _FILE_NAME
     try:
-        content = path.read_bytes()
+        content = read_state_bytes(path)
         number = int(content.partition(b" ")[0])
         # Earlier releases wrote only the number.
         return number if content == _encode_generation(number) else int(content)

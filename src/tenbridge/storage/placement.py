@@ -7,7 +7,7 @@ from typing import Annotated
 import msgspec
 
 from tenbridge.config import SiteEntry
-from tenbridge.files import write_atomically
+from tenbridge.files import read_state_bytes, write_atomically
 from tenbridge.protocol.feature_levels import gate_field
 from tenbridge.protocol.placement import SitePlacement
 from tenbridge.storage.state_file import StateFile
@@ -33,7 +33,7 @@ class Placement(msgspec.Struct, frozen=True):
 def read_placement(data_directory: Path) -> Placement | None:
     path = data_directory / _FILE_NAME
     try:
-        return msgspec.json.decode(path.read_bytes(), type=Placement)
+        return msgspec.json.decode(read_state_bytes(path), type=Placement)
     except FileNotFoundError:
         return None
     except ValueError as error:

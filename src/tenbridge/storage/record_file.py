@@ -8,7 +8,7 @@ from pathlib import Path
 import msgspec
 
 from tenbridge.errors import CorruptionError
-from tenbridge.files import write_atomically
+from tenbridge.files import read_state_bytes, write_atomically
 from tenbridge.protocol.versions import Signed
 
 logger = logging.getLogger(__name__)
@@ -26,7 +26,7 @@ class RecordFile:
         if not self._path.exists():
             return
         try:
-            signed = msgspec.msgpack.decode(self._path.read_bytes(), type=Signed)
+            signed = msgspec.msgpack.decode(read_state_bytes(self._path), type=Signed)
             adopt_record(signed)
             self._saved_record = signed
         except (ValueError, CorruptionError) as error:

@@ -10,7 +10,7 @@ from typing import Generic, TypeVar
 
 import msgspec
 
-from tenbridge.files import write_atomically
+from tenbridge.files import read_state_bytes, write_atomically
 
 logger = logging.getLogger(__name__)
 
@@ -29,7 +29,7 @@ class StateFile(Generic[T]):
         self._executor = ThreadPoolExecutor(1, path.name)
         self._pending_writes: set[Future[None]] = set()
         if path.exists():
-            content = path.read_bytes()
+            content = read_state_bytes(path)
             if _add_checksum(payload := content[_CHECKSUM_BYTES:]) == content and payload:
                 with suppress(msgspec.ValidationError):
                     self.value = msgspec.msgpack.decode(payload, type=value_type)

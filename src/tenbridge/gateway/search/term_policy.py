@@ -7,7 +7,7 @@ from pathlib import Path
 
 from tenbridge.clock import read_clock
 from tenbridge.errors import InvalidRequestError, UnavailableError
-from tenbridge.files import write_atomically
+from tenbridge.files import read_state_bytes, write_atomically
 from tenbridge.protocol.method import Empty
 from tenbridge.protocol.policy import READ_POLICY
 from tenbridge.service import TaskSet
@@ -34,7 +34,7 @@ class TermPolicy:
         self._site = site
         self._path = directory / "send-terms"
         self._renewed = asyncio.Event()
-        content = self._path.read_bytes() if self._path.exists() else _FILE_CONTENTS[True]
+        content = read_state_bytes(self._path) if self._path.exists() else _FILE_CONTENTS[True]
         self._is_restricted = content == _FILE_CONTENTS[False]
         self._is_copy_damaged = content not in _FILE_CONTENTS.values()
         self._expiry_time = -math.inf

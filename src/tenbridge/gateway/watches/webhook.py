@@ -5,11 +5,14 @@ import hmac
 import logging
 import math
 import ssl
+import string
 import time
+from urllib.parse import quote, urlsplit
 
 import aiohttp
 import msgspec
 from prometheus_client import CollectorRegistry, Counter
+from yarl import URL
 
 from tenbridge.clock import read_clock
 from tenbridge.config import WebhookConfig
@@ -33,6 +36,15 @@ def sign_body(secret: str, body: bytes, timestamp: int) -> str:
     return f"t={timestamp},v1={hmac.new(secret.encode(), b'%d.%b' % (timestamp, body), 'sha256').hexdigest()}"
 
 
+def _encode_url(url: str) -> URL:
+    """Keep the escapes of the path and the query as they are, because a signature may cover them."""
+    parts, parsed = urlsplit(url), URL(url)
+    path, query = (quote(each, safe=string.punctuation) for each in (parts.path, parts.query))
+    return URL.build(
+        scheme=parsed.scheme, authority=parsed.raw_authority, path=path, query_string=query, encoded=True
+    )
+
+
 async def post_body(config: WebhookConfig, body: bytes) -> None:
     """Raise UnavailableError unless the status is 2xx. The message omits the URL, which may hold a secret."""
     headers = {
@@ -46,7 +58,7 @@ async def post_body(config: WebhookConfig, body: bytes) -> None:
                 timeout=aiohttp.ClientTimeout(TIMEOUT_S), max_field_size=MAX_RESPONSE_HEADER_BYTES
             ) as session,
             session.post(
-                config.url, data=body, headers=headers, allow_redirects=False, ssl=context
+                _encode_url(config.url), data=body, headers=headers, allow_redirects=False, ssl=context
             ) as response,
         ):
             if not 200 <= response.status < 300:

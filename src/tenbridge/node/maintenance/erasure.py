@@ -16,7 +16,7 @@ import msgspec
 from tenbridge.audit.log import AuditLog
 from tenbridge.clock import read_clock
 from tenbridge.errors import OverloadedError, TenbridgeError, UnavailableError
-from tenbridge.files import write_atomically
+from tenbridge.files import read_state_bytes, write_atomically
 from tenbridge.node.maintenance.erasure_delay import wait_for_watches
 from tenbridge.node.maintenance.erasure_pass import Eraser, ErasureMark
 from tenbridge.node.maintenance.erasure_references import ReferenceEraser
@@ -135,7 +135,7 @@ class ErasureService:
 
     def _load_state(self, first_scheduled_at: float) -> _ErasureState:
         try:
-            state = msgspec.json.decode(self._path.read_bytes(), type=_ErasureState)
+            state = msgspec.json.decode(read_state_bytes(self._path), type=_ErasureState)
         except FileNotFoundError:
             state = _ErasureState(first_scheduled_at)
         except ValueError as error:
