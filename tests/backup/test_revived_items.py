@@ -8,7 +8,7 @@ from unittest.mock import Mock
 import pytest
 
 from tenbridge.client import Client
-from tenbridge.errors import AuthenticationError, ConflictError
+from tenbridge.errors import AuthenticationError, ConflictError, UnavailableError
 from tenbridge.gateway.removal_file import RemovalFile
 from tests.backup.test_generations import GATEWAY, copy_disk
 from tests.backup.test_running_restore import (
@@ -261,4 +261,16 @@ def test_refused_reopening_accepts_no_revived_item(cluster, tmp_path):
     restore_from_nothing(cluster, path)
     with pytest.raises(ConflictError):
         admin.change_policy(reopen=True, accept_revived=True, if_closure_id=1)
+    assert list_revived_items(admin) == {"deleted": "deleted"}
+
+
+def test_put_for_an_existing_record_does_not_adopt_a_revived_one(cluster, tmp_path):
+    (admin, loader), path = create_clients(cluster), tmp_path / "backup"
+    put_all(loader, ["deleted"], "old")
+    admin.create_backup(path)
+    loader.delete_document("deleted")
+    restore_from_nothing(cluster, path)
+    line = {"id": "deleted", "text": "new", "if_exists": True}
+    with pytest.raises(UnavailableError):
+        cluster.create_client(role="loader", write_retry_timeout_s=0).put_documents([line])
     assert list_revived_items(admin) == {"deleted": "deleted"}

@@ -140,6 +140,18 @@ class PageGlyphs:
             return []
         painted_texts = [each.raw for each, color in zip(texts, colors, strict=True) if color != _UNPAINTED]
         background = rendering.remove_objects(painted_texts) if painted_texts else rendering
+        samples = background.sample_colors(self.boxes).astype(np.int16)
+        # By colour, the share of each character's background that has it.
+        shares = {
+            color: (abs(samples - np.array(color, np.int16)) <= _MAX_UNIFORM_CONTRAST)
+            .all(axis=-1)
+            .mean(axis=(1, 2))
+            for color in filter(None, () if is_scan else set(colors))
+        }
+        if _UNPAINTED not in colors and all(
+            each[indexes].max() < _MIN_BACKGROUND_SHARE for each in shares.values()
+        ):
+            return []
         backdrops = np.array([get_page_bounds(each) for each in page_objects if _may_show_words(each)])
         indexes_by_address = self._group_by_object(indexes.tolist())
         colorless_indexes: list[int] = []
@@ -150,12 +162,8 @@ class PageGlyphs:
             if color == _UNPAINTED:
                 is_recognized = _overlaps_any(get_page_bounds(each), backdrops.reshape(-1, 4))
                 (recognized_indexes if is_recognized else colorless_indexes).extend(own_indexes)
-            elif not is_scan:
-                distances = abs(background.sample_colors(self.boxes[own_indexes]).astype(int) - color).max(
-                    axis=-1
-                )
-                if (distances <= _MAX_UNIFORM_CONTRAST).mean() >= _MIN_BACKGROUND_SHARE:
-                    colorless_indexes += own_indexes
+            elif color in shares and shares[color][own_indexes].mean() >= _MIN_BACKGROUND_SHARE:
+                colorless_indexes += own_indexes
         if recognized_indexes and painted_texts:
             colorless_indexes += self._list_missing_indexes(background, np.unique(recognized_indexes))
         return colorless_indexes
