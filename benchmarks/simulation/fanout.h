@@ -183,6 +183,8 @@ void send_hedges(Fanout *fanout) {
             each->due_time = min(each->due_time, useful_time), may_hedge = false;
             if (now - each->open[0]->send_time < 0.1) continue;
         }
+        if (Call *first = each->open[0]; options.records_stalls && each->open_count > 1)
+            each->route->record_stall((now - first->send_time - first->target->round_trip_s) / fanout->relative_cost, each->open[1]->send_time);
         bool is_stalled = each->was_late, is_silent = true;
         each->was_late = true;
         for (int index = 0; index < each->open_count; index++) is_silent &= each->open[index]->target->measure_overdue_time() >= 0.3;

@@ -35,7 +35,7 @@ using std::max, std::min, std::vector;
     X(hedge_factor, 2) X(backlog_reply_count, 2) X(has_failover_budget, 1)                                      \
     X(turn_limit, 128) X(backlog_turn_limit, 512) X(max_wait_fraction, 0.25)                                    \
     /* hedge_weight=0: a hedge is queued like a first attempt. */                                               \
-    X(hedge_weight, 1 / 64.0)                                                                                   \
+    X(hedge_weight, 1 / 64.0) X(records_stalls, 1)                                                              \
     /* backups=2: only at the farthest sites. */                                                                \
     X(backups, 1) X(node_audit_wait, 1) X(gateway_audit_wait, 1)                                                \
     /* Rejected rules, whose figures are in journal/bounded-amplification.md. */                                \

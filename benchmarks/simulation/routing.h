@@ -41,7 +41,7 @@ struct Route {
     vector<Target *> targets;
     Target *preferred = nullptr;
     long request_count = 0;
-    double service_time_s = 0, min_delay_s, latest_times_s[2] = {}, latest_reply_time = 0;
+    double service_time_s = 0, min_delay_s, latest_times_s[2] = {}, latest_reply_time = 0, last_success_time = 0;
     AttemptBudget hedge_budget, failover_budget;
     int max_hedges;
     double compute_hedge_delay(double relative_cost = 1) const {
@@ -80,8 +80,11 @@ struct Route {
         sample_s = min(sample_s, 4 * (max(service_time_s, target->service_time_s) + min_delay_s));
         target->service_time_s += 0.1 * (sample_s - target->service_time_s);
     }
+    void record_stall(double wait_s, double hedge_time) {
+        if (last_success_time < hedge_time) latest_times_s[0] = latest_times_s[1] = max(wait_s, estimate_backlog(now)), latest_reply_time = now;
+    }
     void record_reply(Target *target, double sample_s) {
-        latest_times_s[1] = latest_times_s[0], latest_times_s[0] = sample_s, latest_reply_time = now;
+        latest_times_s[1] = latest_times_s[0], latest_times_s[0] = sample_s, latest_reply_time = last_success_time = now;
         record_target_time(target, sample_s);
         service_time_s += 0.05 * (min(sample_s, 2 * service_time_s + min_delay_s) - service_time_s);
     }

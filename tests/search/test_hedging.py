@@ -135,6 +135,20 @@ def test_two_slow_replies_postpone_hedges_until_a_prompt_one(latencies_s, idle_s
     assert len(harness.sent) == 2
 
 
+@pytest.mark.parametrize(("has_prompt_reply", "expected_count"), [(False, 1), (True, 2)])
+def test_late_hedge_postpones_the_hedges_of_later_requests_until_a_reply(has_prompt_reply, expected_count):
+    harness = Harness()
+    harness.serve_requests(60, dict.fromkeys("abc", 0.002))
+    stalled_fanout = harness.start_fanout()
+    for delay_s in (0.02, 0.06):
+        stalled_fanout.send_hedges(START + delay_s)
+    assert len(harness.sent) == 3
+    if has_prompt_reply:
+        harness.start_fanout(START + 0.06).record_success(harness.sent[0], START + 0.062)
+    harness.start_fanout(START + 0.07).send_hedges(START + 0.15)
+    assert len(harness.sent) == expected_count
+
+
 def test_refusal_fails_over_after_hedges_have_used_their_budget():
     harness = Harness(max_saved_hedges=8)
     for _ in range(8):

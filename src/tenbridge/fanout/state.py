@@ -213,6 +213,9 @@ class Fanout(Generic[UnitT]):
                 ):
                     continue
             targets = [attempt.target for attempt in subrequest.open_attempts]
+            if len(targets) > 1:
+                first, hedge, *_ = subrequest.open_attempts
+                route.record_stall(self._measure_service_time(first, now), hedge.send_time, now)
             is_stalled, subrequest.was_late = subrequest.was_late, True
             if may_hedge and route.hedge_budget.spend_token(route.request_count, is_stalled):
                 subrequest.hedge_count += 1
