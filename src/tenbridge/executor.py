@@ -34,6 +34,9 @@ MAX_TURN_S = 0.25
 BACKLOG_FRACTION = 0.25
 # A job of unknown cost that joins its user's others first runs for this long, so a cheap one overtakes them.
 PROBE_TURN_S = 2 * TIME_SLICE_S
+# A user with queued or long-running jobs lets other users go first, for at most this much service,
+# and only as far as the timeout of those jobs allows. With the default timeout, it allows nothing.
+MAX_BACKLOG_OFFSET_S = 2.0
 MAX_REMEMBERED_USERS = 1_024
 THREAD_RETRY_DELAY_S = 0.5
 _SMOOTHING = 0.2
@@ -123,18 +126,25 @@ class _Flow:
     """The jobs of one user. `queue` is a heap of those without a turn: (turn count, sequence number, job).
 
     Turn 0 is a probe. `virtual_time` advances with the flow's service. `job_s` is its recent time per job.
+    `unfinished_s` is the service so far of the job whose turn ended last, unless that job has finished.
     """
 
     site: "_Site"
     job_s: float
     virtual_time: float = 0.0
     job_count: int = 0
+    unfinished_s: float = 0.0
+    max_offset_s: float = 0.0
     queue: list[tuple[int, int, Job[Any]]] = field(default_factory=list)
 
-    def estimate_turn(self) -> float:
+    def estimate_turn(self, job: Job[Any]) -> float:
         """A job that has exceeded its estimate is expected to run as long again."""
-        job = self.queue[0][2]
         return min(max(job.expected_s or self.job_s, job.service_s), MAX_TURN_S)
+
+    def compute_offset(self) -> float:
+        """Return the virtual time by which the flow's turns are postponed. Its share stays the same."""
+        backlog_s = (self.job_count - 1) * self.job_s + 2 * self.unfinished_s
+        return self.site.flow_count * min(max(backlog_s, 0.0), self.max_offset_s)
 
 
 @dataclass(slots=True, eq=False)
@@ -159,6 +169,10 @@ class _Turn:
     virtual_start_time: float
     earlier_service_s: float
 
+    def compute_priority(self) -> tuple[float, int]:
+        finish_time = self.virtual_start_time + self.weight * self.expected_s
+        return finish_time + self.flow.compute_offset(), self.sequence_number
+
 
 class ScanExecutor:
     """Weighted fair queueing: sites get equal shares, and so do a site's users. Threads start on demand.
@@ -178,8 +192,8 @@ class ScanExecutor:
         # By site and user, the least recently used first.
         self._flows: dict[tuple[str, bytes], _Flow] = {}
         self._queued_flows: dict[_Flow, None] = {}
-        # A heap of the turns between two slices: (virtual finish time, sequence number, turn).
-        self._turns: list[tuple[float, int, _Turn]] = []
+        # The turns between two slices.
+        self._turns: list[_Turn] = []
         self._virtual_time = self._typical_job_s = self._backlog_start_time = 0.0
         self._job_count = 0
         self._sequence_numbers = itertools.count()
@@ -198,6 +212,7 @@ class ScanExecutor:
     def submit_job(self, job: Job[Any]) -> None:
         with self._lock:
             flow = self._get_flow(job)
+            flow.max_offset_s = min(max(job.max_wait_s - MAX_TURN_S, 0.0), MAX_BACKLOG_OFFSET_S)
             if self._queued_flows and (refusal := self._find_refusal(flow, job)):
                 self._loop.call_soon(job.deliver_result, OverloadedError(refusal))
                 return
@@ -256,12 +271,13 @@ class ScanExecutor:
             return f"site={job.site} has {flow.site.queued_count} queued scans"
         if job.submit_time - self._backlog_start_time < BACKLOG_FRACTION * job.max_wait_s:
             return None
-        expected_s, work_s = job.expected_s or flow.job_s, len(flow.queue) * flow.job_s
-        weight = flow.site.flow_count + (not flow.job_count)
-        finish_time = max(flow.virtual_time, self._virtual_time) + weight * (work_s + expected_s)
+        work_s, weight = len(flow.queue) * flow.job_s, flow.site.flow_count + (not flow.job_count)
+        finish_time = max(flow.virtual_time, self._virtual_time) + flow.compute_offset()
+        finish_time += weight * (work_s + flow.estimate_turn(job))
         for other in self._queued_flows:
             if other is not flow and other.job_s:
-                earlier_count = (finish_time - other.virtual_time) // (other.site.flow_count * other.job_s)
+                start_time = other.virtual_time + other.compute_offset()
+                earlier_count = (finish_time - start_time) // (other.site.flow_count * other.job_s)
                 work_s += other.job_s * max(min(len(other.queue), earlier_count), 0)
         wait_s = work_s / max(self.thread_count, 1)
         if wait_s > self._compute_max_delay(flow, job):
@@ -311,17 +327,20 @@ class ScanExecutor:
         return True
 
     def _select_turn(self) -> _Turn | None:
-        next_flow, next_finish_time = None, self._turns[0][0] if self._turns else math.inf
+        turn = min(self._turns, key=_Turn.compute_priority, default=None)
+        next_flow, next_finish_time = None, math.inf if turn is None else turn.compute_priority()[0]
         for flow in self._queued_flows:
-            if (
-                finish_time := flow.virtual_time + flow.site.flow_count * flow.estimate_turn()
-            ) < next_finish_time:
+            turn_length = flow.site.flow_count * flow.estimate_turn(flow.queue[0][2])
+            if (finish_time := flow.virtual_time + turn_length + flow.compute_offset()) < next_finish_time:
                 next_flow, next_finish_time = flow, finish_time
         if next_flow is None:
-            return heapq.heappop(self._turns)[2] if self._turns else None
-        flow, expected_s, start_time = next_flow, next_flow.estimate_turn(), next_flow.virtual_time
+            if turn is not None:
+                self._turns.remove(turn)
+            return turn
+        flow, start_time = next_flow, next_flow.virtual_time
         count, sequence_number, job = heapq.heappop(flow.queue)
-        flow.virtual_time = next_finish_time
+        expected_s = flow.estimate_turn(job)
+        flow.virtual_time += flow.site.flow_count * expected_s
         flow.site.queued_count -= 1
         del self._queued_flows[flow]
         if flow.queue:
@@ -334,10 +353,10 @@ class ScanExecutor:
         with self._lock:
             used_s = self._advance_virtual_time(turn)
             if used_s < (min(COST_MARGIN * turn.expected_s, MAX_TURN_S) if turn.count else PROBE_TURN_S):
-                finish_time = turn.virtual_start_time + turn.weight * turn.expected_s
-                heapq.heappush(self._turns, (finish_time, turn.sequence_number, turn))
+                self._turns.append(turn)
             else:
                 self._end_turn(turn, is_complete=False)
+                turn.flow.unfinished_s = turn.job.service_s
                 self._queue_job(turn.flow, (turn.count + 1, turn.sequence_number, turn.job))
 
     def _finish_job(self, turn: _Turn, result: object, is_complete: bool) -> None:
@@ -346,6 +365,7 @@ class ScanExecutor:
             self._end_turn(turn, is_complete)
             self._job_count -= 1
             turn.flow.job_count -= 1
+            turn.flow.unfinished_s = 0.0
             if not turn.flow.job_count:
                 turn.flow.site.flow_count -= 1
         if turn.job.callback is not None:
