@@ -28,7 +28,7 @@ class RecordingEngine:
     def __init__(self):
         self.turns, self.arrival_times = TurnQueue(), []
 
-    async def search(self, request, origin, arrival_time, budget):
+    async def search(self, request, origin, arrival_time, *_):
         self.arrival_times.append(arrival_time)
         return SearchResponse(1, [], Coverage(1, 1, 1), [], 1.0)
 

@@ -230,6 +230,30 @@ async def test_buffers_of_stalled_clients_have_a_total_limit(tmp_path, monkeypat
 
 
 @run_on_uvloop
+async def test_slow_reader_is_not_stalled_while_the_kernel_buffers_its_response(tmp_path, monkeypatch):
+    """The reader's socket holds less than it reads between two checks, and the server's holds far more."""
+    monkeypatch.setattr(server, "CHECK_INTERVAL_S", 3_600)
+
+    def read_bytes(byte_count):
+        while byte_count > 0:
+            byte_count -= len(client.recv(byte_count))
+
+    async with start_server(tmp_path) as state:
+        context, raw_socket = ssl.create_default_context(cafile=state.ca_file), socket.socket()
+        raw_socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 16_384)
+        with context.wrap_socket(raw_socket, server_hostname="127.0.0.1") as client:
+            await asyncio.to_thread(client.connect, state.server.addresses[0])
+            await asyncio.to_thread(client.sendall, format_request("GET", "/large"))
+            await wait_until(lambda: state.started_count)
+            [connection] = state.server._connections
+            for _ in range(8):
+                await asyncio.to_thread(read_bytes, 128 * 1024)
+                await wait_until(lambda: connection.writing_paused)
+                connection.check_progress(1.0)
+                assert connection.stall_s == 0
+
+
+@run_on_uvloop
 async def test_connection_limit_evicts_silent_clients_but_no_running_request(tmp_path, monkeypatch):
     monkeypatch.setattr(server, "MAX_CONNECTIONS", 3)
     async with start_server(tmp_path) as state:

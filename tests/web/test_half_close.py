@@ -11,6 +11,7 @@ from aiohttp import web
 
 from tenbridge.gateway.writes.bodies import WriteAdmission
 from tenbridge.security.tls_session import TlsSession
+from tenbridge.web import tls_transport
 from tenbridge.web.routes import Route
 from tests.support.async_waiting import wait_until
 from tests.web.support import LARGE_BODY, format_request, run_on_uvloop, start_server
@@ -81,6 +82,36 @@ async def test_half_close_without_a_complete_request_ends_the_connection(tmp_pat
         client.transport.write_eof()
         await wait_until(lambda: client.is_closed and not state.server._connections)
         assert client.output == b""
+
+
+@pytest.mark.parametrize("sends_fin", [False, True])
+@pytest.mark.parametrize("method", ["GET", "POST"])
+@run_on_uvloop
+async def test_read_is_answered_after_close_notify(tmp_path, monkeypatch, method, sends_fin):
+    async def answer_later(request):
+        await state.release.wait()
+        return web.Response(body=b"released")
+
+    monkeypatch.setattr(tls_transport, "DEFERRED_CLOSE_S", 60)
+    routes = [Route(method, "/read", answer_later, "", (), is_read_only=method == "POST")]
+    async with start_server(tmp_path, extra_routes=routes) as state:
+        client = await send_input(state, format_request(method, "/read"))
+        client.tls.send_close_notify()
+        if sends_fin:
+            client.transport.write_eof()
+        await wait_until(lambda: client.is_closed or client.output)
+        state.release.set()
+        await wait_until(lambda: client.is_closed)
+        assert re.fullmatch(rb"HTTP/1.1 200 OK\r\n.*released", client.output, re.DOTALL)
+
+
+@run_on_uvloop
+async def test_close_notify_cancels_a_long_read(tmp_path):
+    async with start_server(tmp_path) as state:
+        client = await send_input(state, format_request("GET", "/blocked"))
+        await wait_until(lambda: state.started_count)
+        client.tls.send_close_notify()
+        await wait_until(lambda: state.cancelled_count)
 
 
 @pytest.mark.parametrize("uses_proxy", [False, True])

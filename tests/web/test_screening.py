@@ -25,8 +25,10 @@ from tenbridge.protocol.api import Coverage, SearchResponse
 from tenbridge.protocol.audit import Event
 from tenbridge.security.tokens import TokenVerifier, hash_token
 from tenbridge.service import TaskSet
+from tenbridge.web import record_waits
 from tests.support.async_waiting import wait_until
 from tests.web.support import format_request, run_on_uvloop, start_server
+from tests.web.test_half_close import send_input
 
 PATH = "/v1/search"
 BODY = b'{"query": "cash", "purpose": "case 7"}'
@@ -190,6 +192,27 @@ async def test_request_is_freed_without_a_garbage_collection(tmp_path, is_overlo
             assert sum(type(each) is web.Request for each in gc.get_objects()) <= earlier_count + 1
         finally:
             gc.enable()
+
+
+@pytest.mark.parametrize("next_input", [format_request("GET", "/livez"), b"malformed\r\n\r\n", None])
+@run_on_uvloop
+async def test_further_input_does_not_release_a_refusal_before_its_record(tmp_path, monkeypatch, next_input):
+    monkeypatch.setattr(record_waits, "REFUSAL_TIMEOUT_S", 60)
+    async with start_overloaded_server(tmp_path) as state:
+        state.audit.disk_available.clear()
+        client = await send_input(state, format_request("POST", PATH, BODY))
+        await wait_until(lambda: len(state.audit.events) == 2)
+        if next_input is None:
+            client.transport.write_eof()
+        else:
+            client.transport.write(client.tls.encrypt_bytes(next_input))
+        for _ in range(3):
+            await state.client.send_request("GET", "/livez")
+        assert client.output == b""
+        state.audit.disk_available.set()
+        await wait_until(lambda: client.is_closed or b'"live"' in client.output)
+        assert client.output.startswith(b"HTTP/1.1 429")
+        assert client.output.count(b"HTTP/1.") == (1 if next_input is None else 2)
 
 
 @run_on_uvloop

@@ -23,7 +23,7 @@ class HeaderLimitError(HttpProcessingError):
 
 
 class RequestParser(HttpRequestParser):
-    """`body` belongs to the latest request. `header_bytes` counts the input that has produced nothing yet.
+    """`message` and `body` are the latest request. `header_bytes` counts the input that has yielded nothing.
 
     `arrival_time` is the time at which the headers of that request were read.
     """
@@ -43,6 +43,7 @@ class RequestParser(HttpRequestParser):
         self.header_bytes = 0
         self._has_failed = False
         self.arrival_time = 0.0
+        self.message: RawRequestMessage | None = None
 
     def feed_data(self, data: bytes, *_: Any, **__: Any) -> Any:
         if self._has_failed:
@@ -58,7 +59,7 @@ class RequestParser(HttpRequestParser):
                         _check_header_size(message)
                 self.header_bytes = 0
                 if messages:
-                    self.body, self.arrival_time = messages[-1][1], read_clock()
+                    (self.message, self.body), self.arrival_time = messages[-1], read_clock()
             elif self.header_bytes > MAX_HEADER_BYTES:
                 raise HeaderLimitError
         except HttpProcessingError:

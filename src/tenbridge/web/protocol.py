@@ -4,7 +4,7 @@ import asyncio
 import io
 import socket
 import ssl
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Container
 from concurrent.futures import Executor
 from typing import cast
 
@@ -23,8 +23,8 @@ from tenbridge.web.tls_transport import TlsTransport
 
 # This also applies before the first request, since connection pools connect in advance.
 KEEPALIVE_TIMEOUT_S = 300.0
-# The time for the TLS handshake, for a request's headers, for each `PROGRESS_BYTES` of its body, and for
-# draining the write buffer.
+# The time for the TLS handshake, for a request's headers, and for each `PROGRESS_BYTES` of its body or
+# of its response.
 STALL_TIMEOUT_S = 30.0
 PROGRESS_BYTES = 16 * 1024
 MAX_PIPELINED_REQUESTS = 2
@@ -57,7 +57,11 @@ class HttpProtocol(web.RequestHandler):
     """`stall_s` is the time since the client's last progress. It is sampled, so a request sets no timer."""
 
     def __init__(
-        self, server: web.Server, on_close: Callable[["HttpProtocol"], None], screen: RequestScreen | None
+        self,
+        server: web.Server,
+        on_close: Callable[["HttpProtocol"], None],
+        screen: RequestScreen | None,
+        read_only_paths: Container[str],
     ) -> None:
         super().__init__(
             server,
@@ -72,8 +76,10 @@ class HttpProtocol(web.RequestHandler):
         self.stall_s = 0.0
         self.is_draining = False
         self._screen = screen
-        # The response of a screened request, while it waits for its audit record.
+        self._read_only_paths = read_only_paths
+        # The response of a screened request, while it waits for its audit record, and the input behind it.
         self._refusal = b""
+        self._held_input = b""
         self._on_close = on_close
         self._handshake: asyncio.Task[object] | None = None
         self._unclaimed_socket: socket.socket | None = None
@@ -128,7 +134,10 @@ class HttpProtocol(web.RequestHandler):
         """Update `stall_s` by the time since the previous call, and enforce the timeouts."""
         parser = self._request_parser
         has_request = self._request_in_progress or parser.header_bytes > 0 or not parser.body.is_eof()
-        progress = (has_request, self._write_count, parser.body.total_bytes // PROGRESS_BYTES)
+        # The kernel asks for more of a response only after it has sent a third of several megabytes.
+        transport = self._tls_transport if self.writing_paused else None
+        sent_bytes = 0 if transport is None else transport.count_delivered_bytes()
+        progress = (has_request, self._write_count, (parser.body.total_bytes + sent_bytes) // PROGRESS_BYTES)
         is_stalled = progress == self._progress and self.is_waiting_for_client
         self.stall_s = self.stall_s + elapsed_s if is_stalled else 0.0
         self._progress = progress
@@ -155,20 +164,23 @@ class HttpProtocol(web.RequestHandler):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._tls_transport = cast(TlsTransport, transport)
+        self._tls_transport.may_defer_close = self._is_answering_read
         super().connection_made(transport)
 
     def data_received(self, data: bytes) -> None:
         if self._refusal and data:
-            # Responses keep their order, so a client that pipelines gets an earlier refusal now.
-            self._send_refusal()
-        elif (screen := self._screen) and read_clock() < screen.end_time and self._screen_input(screen, data):
-            return
-        super().data_received(data)
+            self._held_input += data
+            cast(TlsTransport, self._tls_transport).pause_reading()
+        elif not (
+            (screen := self._screen) and read_clock() < screen.end_time and self._screen_input(screen, data)
+        ):
+            super().data_received(data)
 
     def eof_received(self) -> None:
         """Answer the complete requests, unless the client has gone."""
         self._is_half_closed = True
-        self._send_refusal()
+        if self._refusal:
+            return
         if self._messages and not self._request_parser.body.is_eof():
             # The incomplete request has no handler yet, and the earlier ones are still answered.
             self._messages.pop()
@@ -221,11 +233,19 @@ class HttpProtocol(web.RequestHandler):
         """A parser error quotes the request, which may hold a token, so it is neither logged nor echoed."""
         if not isinstance(exc, HttpProcessingError):
             return super().handle_error(request, status, exc, message)
-        self._send_refusal()
         # The traceback forms a reference cycle with the parser's buffers.
         response = create_problem_response(_translate_parser_error(exc.with_traceback(None)))
         response.force_close()
         return response
+
+    def _is_answering_read(self) -> bool:
+        """Whether the only unanswered request changes nothing, so that it may outlast its client."""
+        if self._refusal:
+            return not self._held_input
+        message = self._request_parser.message
+        if message is None or self._request_count - self._response_count != 1:
+            return False
+        return message.method in ("GET", "HEAD") or message.path in self._read_only_paths
 
     def _screen_input(self, screen: RequestScreen, data: bytes) -> bool:
         """Return whether `data` is a request that has been refused."""
@@ -244,10 +264,17 @@ class HttpProtocol(web.RequestHandler):
         return bool(self._refusal)
 
     def _send_refusal(self) -> None:
-        refusal, self._refusal = self._refusal, b""
-        if refusal and self.transport is not None and not self.transport.is_closing():
-            self._write_count += 1
-            self.transport.write(refusal)
+        refusal, held_input = self._refusal, self._held_input
+        self._refusal = self._held_input = b""
+        if self.transport is None or self.transport.is_closing():
+            return
+        self._write_count += 1
+        self.transport.write(refusal)
+        if held_input:
+            self.transport.resume_reading()
+            super().data_received(held_input)
+        if self._is_half_closed:
+            self.eof_received()
 
     def _finish_handshake(self, handshake: "asyncio.Task[object]") -> None:
         self._handshake = None

@@ -5,6 +5,7 @@ from collections.abc import Callable, Collection
 from dataclasses import dataclass
 from typing import Any
 
+from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from tenbridge.config import Principal
@@ -15,6 +16,9 @@ from tenbridge.web.json import JSON_MEDIA_TYPE
 PATH_PARAMETER = re.compile(r"\{(\w+)[^}]*\}")
 
 Refusal = tuple[OverloadedError, dict[str, Any]]
+
+# The paths whose routes all change nothing, whatever their method.
+READ_ONLY_PATHS_KEY: web.AppKey[frozenset[str]] = web.AppKey("read_only_paths", frozenset)
 
 
 @dataclass(frozen=True)

@@ -29,7 +29,7 @@ from tenbridge.web.prefetch import PrefetchBudget
 from tenbridge.web.problems import problem_middleware
 from tenbridge.web.record_waits import REFUSAL_TIMEOUT_S, RecordWaits
 from tenbridge.web.request_ids import add_request_id_header, get_request_id
-from tenbridge.web.route import Route
+from tenbridge.web.route import READ_ONLY_PATHS_KEY, Route
 from tenbridge.web.screening import SCREEN_KEY, RequestScreen
 
 __all__ = [
@@ -103,6 +103,8 @@ def create_application(
     application = web.Application(middlewares=[problem_middleware])
     application.on_response_prepare.append(add_request_id_header)
     head_routes = [replace(route, method="HEAD") for route in all_routes if route.method == "GET"]
+    write_paths = {route.path for route in routes if not _is_read_only(route)}
+    application[READ_ONLY_PATHS_KEY] = frozenset({route.path for route in routes} - write_paths)
     budget = PrefetchBudget()
     waits = None if audit is None else RecordWaits(audit)
     for route in all_routes + head_routes:

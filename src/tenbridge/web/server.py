@@ -17,6 +17,7 @@ from tenbridge.config import split_address
 from tenbridge.errors import ConfigurationError
 from tenbridge.service import TaskSet
 from tenbridge.web.protocol import HttpProtocol
+from tenbridge.web.route import READ_ONLY_PATHS_KEY
 from tenbridge.web.screening import SCREEN_KEY
 
 logger = logging.getLogger(__name__)
@@ -49,6 +50,7 @@ class HttpsServer:
             application, handler_cancellation=True, shutdown_timeout=SHUTDOWN_TIMEOUT_S
         )
         self._screen = application.get(SCREEN_KEY)
+        self._read_only_paths = application.get(READ_ONLY_PATHS_KEY, frozenset())
         self._loop = asyncio.get_running_loop()
         self._listeners: list[socket.socket] = []
         # An insertion-ordered set, so that the oldest of equally stalled connections is evicted.
@@ -98,7 +100,10 @@ class HttpsServer:
             client_socket.close()
             return
         connection = HttpProtocol(
-            cast(web.Server, self._runner.server), self._remove_connection, self._screen
+            cast(web.Server, self._runner.server),
+            self._remove_connection,
+            self._screen,
+            self._read_only_paths,
         )
         self._connections[connection] = None
         connection.start_handshake(client_socket, self.context, self._handshake_executor)

@@ -16,11 +16,13 @@ from tenbridge.security.tls_session import TlsSession
 
 # The time for which a closed connection waits for its client to read the rest, and to close too.
 CLOSE_TIMEOUT_S = 30.0
+# The default timeout of a search.
+DEFERRED_CLOSE_S = 1.0
 # An encrypted record, alone or after ChangeCipherSpec. In a handshake, that is the Finished message of a
 # TLS 1.3 client. It needs no key exchange, and the client's first request may arrive with it.
 _FINISHED_PREFIXES = (b"\x17", b"\x14\x03\x03\x00\x01\x01\x17")
-# `tcpi_last_data_recv` of `struct tcp_info`: the milliseconds since the kernel last received data.
-_INPUT_AGE = struct.Struct("52xI")
+# `tcpi_last_data_recv`, in milliseconds before now, and `tcpi_bytes_acked` of `struct tcp_info`.
+_TCP_INFO = struct.Struct("52xI64xQ")
 
 _Buffer: TypeAlias = "bytes | bytearray | memoryview[Any]"
 
@@ -29,7 +31,8 @@ class TlsTransport(asyncio.Protocol, asyncio.Transport):
     """The protocol of a TCP transport, and the transport of `protocol`.
 
     `protocol.eof_received` follows a FIN, and must lead to `close` or `abort`. A close_notify alert closes
-    the connection, because some clients abandon a request with nothing else.
+    the connection, because some clients abandon a request with nothing else. If `may_defer_close` returns
+    true, the alert counts as a FIN for `DEFERRED_CLOSE_S`.
     """
 
     _transport: asyncio.Transport
@@ -50,6 +53,7 @@ class TlsTransport(asyncio.Protocol, asyncio.Transport):
         self._close_timer: asyncio.TimerHandle | None = None
         # The bytes that `write_ahead` has sent, and which the next write therefore omits.
         self.early_byte_count = 0
+        self.may_defer_close: Callable[[], bool] = lambda: False
 
     async def accept_socket(self, client_socket: socket.socket, executor: Executor) -> None:
         """Return once the handshake has connected the protocol. Closes the socket if it raises.
@@ -73,7 +77,7 @@ class TlsTransport(asyncio.Protocol, asyncio.Transport):
         self._is_closing = True
         if self._close_timer is not None:
             self._close_timer.cancel()
-        protocol, self._protocol = self._protocol, None
+        protocol, self._protocol, self.may_defer_close = self._protocol, None, lambda: False
         self._handshake_ended.set()
         if self._key_exchange is not None:
             self._key_exchange.cancel()
@@ -81,7 +85,7 @@ class TlsTransport(asyncio.Protocol, asyncio.Transport):
             protocol.connection_lost(exc)
 
     def data_received(self, data: bytes) -> None:
-        if self._is_closing:
+        if self._is_closing or self._tls.is_ended:
             return
         self._tls.store_bytes(data)
         if self._is_established:
@@ -97,7 +101,8 @@ class TlsTransport(asyncio.Protocol, asyncio.Transport):
         self._has_fin = True
         if not self._is_established or self._is_closing:
             return False
-        cast(asyncio.Protocol, self._protocol).eof_received()
+        if not self._tls.is_ended:
+            cast(asyncio.Protocol, self._protocol).eof_received()
         return True
 
     def pause_writing(self) -> None:
@@ -125,10 +130,11 @@ class TlsTransport(asyncio.Protocol, asyncio.Transport):
 
     def measure_input_age(self) -> float:
         """Return the time since the latest input reached this host, to within a tick of the kernel."""
-        if self.is_closing():
-            return 0.0
-        info = self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _INPUT_AGE.size)
-        return float(_INPUT_AGE.unpack(info)[0] / 1000)
+        return self._read_tcp_info()[0] / 1000
+
+    def count_delivered_bytes(self) -> int:
+        """Return how many bytes the client's host has acknowledged."""
+        return self._read_tcp_info()[1]
 
     def get_extra_info(self, name: str, default: Any = None) -> Any:
         return self._context if name == "sslcontext" else self._transport.get_extra_info(name, default)
@@ -165,6 +171,11 @@ class TlsTransport(asyncio.Protocol, asyncio.Transport):
         self._is_closing = True
         self._transport.abort()
 
+    def _read_tcp_info(self) -> tuple[int, ...]:
+        if self._transport.is_closing():
+            return 0, 0
+        return _TCP_INFO.unpack(self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size))
+
     def _report_key_exchange(self, key_exchange: "Future[bool]") -> None:
         # The event loop raises RuntimeError once it is closed.
         with suppress(RuntimeError):
@@ -192,6 +203,9 @@ class TlsTransport(asyncio.Protocol, asyncio.Transport):
             cast(asyncio.Protocol, self._protocol).data_received(plaintext)
         if self._tls.error is not None:
             self.abort()
+        elif self._tls.is_ended and self.may_defer_close():
+            self._loop.call_later(DEFERRED_CLOSE_S, self.close)
+            cast(asyncio.Protocol, self._protocol).eof_received()
         elif self._tls.is_ended:
             self.close()
 
