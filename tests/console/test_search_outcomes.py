@@ -6,7 +6,6 @@ from playwright.sync_api import expect
 from tenbridge.errors import InvalidRequestError
 from tenbridge.integrations.langchain import TenbridgeRetriever
 from tests.console.support import add_filter, click_button, submit_query
-from tests.known_issues.support import KnownIssueError, detect_known_issue
 from tests.support import wait_until
 from tests.support.commands import run_command
 
@@ -118,7 +117,6 @@ def test_holder_list_after_a_cutover_changes_the_version_of_the_whole_page(open_
     expect(page.get_by_role("status")).to_contain_text("Model version 2")
 
 
-@pytest.mark.xfail(reason="that bank gets a tenth of the timeout", raises=KnownIssueError, strict=True)
 def test_console_waits_for_a_bank_that_was_unresponsive(cluster, open_console):
     """A busy machine can only prolong a search, so the shortest of three counts."""
 
@@ -137,8 +135,7 @@ def test_console_waits_for_a_bank_that_was_unresponsive(cluster, open_console):
     finally:
         cluster.resume(*names)
     wait_until(lambda: not analyst.search("card", timeout_ms=8_000).missing_sites)
-    with detect_known_issue():
-        assert min(durations_ms) >= 4_000
+    assert min(durations_ms) >= 4_000
 
 
 def test_console_sends_one_search_while_a_bank_is_unresponsive(open_console):

@@ -14,9 +14,11 @@ from tenbridge.clock import read_clock
 from tenbridge.encoder.process import CONCURRENT_CALL_COUNT
 from tenbridge.errors import DeadlineExceededError, InsufficientCoverageError, OverloadedError
 from tenbridge.executor import Job, ScanExecutor
-from tenbridge.gateway.search import queries
+from tenbridge.gateway.search import engine, queries
 from tenbridge.gateway.search.admission import MIN_BURST_LIMIT, MIN_LIMIT, MIN_LONG_LIMIT, AdmissionController
 from tenbridge.gateway.search.encoding import QueryEncoding
+from tenbridge.protocol.search import CostClass
+from tenbridge.web.server import MAX_CONNECTIONS
 from tests.search.test_engine import FakeEncoder, Gateway
 from tests.support.async_waiting import wait_until
 
@@ -43,6 +45,13 @@ def test_long_searches_of_six_users_do_not_refuse_a_seventh():
         controller.admit_query(index / 10, b"%d" % (index % 6))
     controller.record_overload(1.2)
     controller.admit_query(1.2, b"seventh")
+
+
+def test_searches_of_one_user_cannot_hold_all_connections():
+    admitted_count = 0
+    for controller in map(engine._create_admission, CostClass):
+        admitted_count += sum(count_admissions(controller, now) for now in range(0, 2_000, 20))
+    assert admitted_count < 0.9 * MAX_CONNECTIONS
 
 
 def create_limited_controller():
@@ -221,6 +230,50 @@ def test_scans_of_six_users_do_not_fail_the_scan_of_a_seventh(monkeypatch):
     users = [b"%d" % (index % 6) for index in range(12)] + [b"other"]
     results = simulate_scans(monkeypatch, [0] * 12 + [0.4], users=users)
     assert b"other" in [result for result, _ in results]
+
+
+def count_answers_beside_long_scans(monkeypatch, long_users, scan_s, site="site-00"):
+    """Of 20 trials on one thread, in which a scan with a timeout of 1 s joins scans of 1 s each."""
+    clock = [0.0]
+    monkeypatch.setattr(executor, "read_clock", lambda: clock[0])
+
+    def run_steps(duration_s):
+        for _ in range(round(duration_s / 0.005)):
+            clock[0] += 0.005
+            yield
+
+    async def run_trial(arrival_time):
+        clock[0], scan_executor, results = 0.0, ScanExecutor(0), []
+        for user in long_users:
+            scan_executor.submit_job(Job(run_steps(1), "site-00", 60, lambda *_: None, user=user))
+        while clock[0] < arrival_time:
+            scan_executor._run_next_job(threading.Lock())
+        job = Job(
+            run_steps(scan_s), site, clock[0] + 0.85, lambda each, _: results.append(each), user=b"other"
+        )
+        scan_executor.submit_job(job)
+        while not results:
+            scan_executor._run_next_job(threading.Lock())
+            await asyncio.sleep(0)
+        return results == [None]
+
+    return sum(asyncio.run(run_trial(0.5 + 0.27 * index)) for index in range(20))
+
+
+SIX_USERS = [b"%d" % (index % 6) for index in range(12)]
+
+
+@pytest.mark.parametrize("site", ["site-00", "site-01"])
+@pytest.mark.parametrize(
+    ("long_users", "scan_s"), [([b"batch"] * 8, 0.05), ([b"batch"] * 8, 0.75), (SIX_USERS, 0.05)]
+)
+def test_scan_is_answered_beside_other_users_long_ones(monkeypatch, long_users, scan_s, site):
+    assert count_answers_beside_long_scans(monkeypatch, long_users, scan_s, site) == 20
+
+
+@pytest.mark.xfail(reason="the scan needs four times an equal share", raises=AssertionError, strict=True)
+def test_long_scan_is_answered_beside_the_long_scans_of_six_users(monkeypatch):
+    assert count_answers_beside_long_scans(monkeypatch, SIX_USERS, 0.5) == 20
 
 
 @pytest.mark.parametrize("user_count", [1, 2, 5, 10, 300])

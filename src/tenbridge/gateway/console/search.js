@@ -93,7 +93,7 @@ export function createSearchPage(identity) {
       filters.suggestFields([...(pages.identifier_hits ?? []), ...pages.hits]);
     }
     try {
-      const response = await callApi("v1/search", { body });
+      const response = await callApi("v1/search", { body, headers: { Prefer: "wait-for-sites" } });
       if (!search.isCurrent()) return;
       const retry =
         response.notices?.some(({ code }) => code === "phrase_required") &&

@@ -34,6 +34,8 @@ from tenbridge.web.route import Refusal
 from tenbridge.web.routes import Route, annotate_request, get_request_id, get_token, read_body
 
 MAX_SEARCH_BODY_BYTES = 1024 * 1024
+# It is a header, so that a gateway of release 0.2.0 behind the same address ignores it.
+WAIT_PREFERENCE = "wait-for-sites"
 
 
 class SearchRoute:
@@ -98,7 +100,7 @@ class SearchRoute:
                 origin = self._create_origin(request, search)
                 annotate_request(request, **self._auditor.describe_query(origin, search.query, search))
                 await self._wait_for_turn(origin.pseudonym, [search])
-                response = await self._create_response(search, origin, arrival_time, ResponseBudget())
+                response = await self._create_response(request, search, origin, ResponseBudget())
         except TenbridgeError as error:
             self._metrics.errors.labels(error.code).inc()
             raise
@@ -137,7 +139,7 @@ class SearchRoute:
 
         async def run_search(index: int, origin: QueryOrigin) -> None:
             try:
-                response = await self._create_response(searches[index], origin, arrival_time, budget)
+                response = await self._create_response(request, searches[index], origin, budget)
             except TenbridgeError as error:
                 record_error(index, error)
             else:
@@ -169,9 +171,12 @@ class SearchRoute:
         return self._auditor.create_origin(get_request_id(request), get_token(request).name, search.purpose)
 
     async def _create_response(
-        self, search: SearchRequest, origin: QueryOrigin, arrival_time: float, budget: ResponseBudget
+        self, request: web.Request, search: SearchRequest, origin: QueryOrigin, budget: ResponseBudget
     ) -> SearchResponse:
-        response = await self._engine.search(search, origin, arrival_time, budget)
+        waits_for_sites = WAIT_PREFERENCE in request.headers.get("Prefer", "")
+        response = await self._engine.search(
+            search, origin, get_arrival_time(request), budget, waits_for_sites
+        )
         self._metrics.latency.observe(response.took_ms / 1000)
         self._metrics.coverage.observe(response.coverage.fraction)
         return response

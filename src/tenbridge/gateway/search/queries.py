@@ -79,6 +79,7 @@ class Scope(NamedTuple):
     sites: frozenset[str] | None = None
     min_coverage: float | None = None
     ranking: Ranking | None = None
+    waits_for_sites: bool = False
 
 
 class Query:

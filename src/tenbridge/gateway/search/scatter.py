@@ -93,7 +93,7 @@ class Scatter(FlatFanout[SiteReply]):
         # They replace the request's batch at some sites.
         self.site_batches: dict[str, QueryBatch] = {}
         timeout_s = deadline - self.start_time
-        self._unresponsive_deadline = self.start_time + UNRESPONSIVE_TIMEOUT_FRACTION * timeout_s
+        self.unresponsive_deadline = self.start_time + UNRESPONSIVE_TIMEOUT_FRACTION * timeout_s
         self._overdue_wait_s = OVERDUE_TIMEOUT_FRACTION * timeout_s
 
     def send_requests(self, sends_backups: bool = True) -> "asyncio.Future[Outcome | None]":
@@ -212,7 +212,7 @@ class Scatter(FlatFanout[SiteReply]):
             return True
         if self._searched_sites is not None and self._has_all_needed_replies(self._searched_sites):
             return True
-        return now >= self._unresponsive_deadline and self._skip_unresponsive_sites(now)
+        return now >= self.unresponsive_deadline and self._skip_unresponsive_sites(now)
 
     def is_out_of_time(self, now: float) -> bool:
         """A lagging event loop gives up earlier on the other sites that the batch can do without."""
