@@ -13,7 +13,7 @@ from tenbridge.config import Settings
 from tenbridge.encoder.hashed import create_hashed_encoder
 from tenbridge.errors import UnavailableError
 from tenbridge.limits import RESERVED_DISK_BYTES
-from tenbridge.node.builds.embedding import RowEmbedder
+from tenbridge.node.builds import embedding
 from tenbridge.node.state.versions import VersionSlots
 from tenbridge.protocol.documents import Document
 from tests.terms.support import TermShard
@@ -29,7 +29,7 @@ def node(tmp_path):
     slots, models = VersionSlots(shards, Mock(), Mock(), tmp_path, Settings()), AsyncMock()
     worker, budget = MagicMock(run=AsyncMock(side_effect=UnavailableError("starting"))), Mock()
     budget.create_pacer.return_value = AsyncMock()
-    embedder = RowEmbedder(MagicMock(), shards, models, worker, slots, Settings(), budget)
+    embedder = embedding.RowEmbedder(MagicMock(), shards, models, worker, slots, Settings(), budget)
     (retired_directory := slots.directory / RETIRED).mkdir()
     (retired_directory / "shard-0.vectors").write_bytes(os.urandom(2 * MIB))
     return SimpleNamespace(**locals())
@@ -37,8 +37,6 @@ def node(tmp_path):
 
 def test_rows_of_the_active_version_are_embedded_without_the_worker(node, tmp_path):
     encoder = node.slots.encoders[ACTIVE] = create_hashed_encoder(1_024, seed=1)
-    node.models.fetch.return_value = tmp_path / "model"
-    (tmp_path / "model").write_bytes(encoder.serialize())
     shard, texts = TermShard(tmp_path / "shard"), ["cash deposit", "wire transfer"]
     shard.put_documents([Document(text, text) for text in texts])
     shard.shard = 0
@@ -46,6 +44,16 @@ def test_rows_of_the_active_version_are_embedded_without_the_worker(node, tmp_pa
     _, rows, vectors = node.shards.get_index().write_vectors.call_args.args
     assert rows.tolist() == [0, 1]
     np.testing.assert_array_equal(vectors, encoder.encode_documents(texts).astype(np.float16))
+
+
+def test_concurrent_blocks_read_an_unloaded_model_once(node, monkeypatch):
+    monkeypatch.setattr(embedding, "_read_configuration", read_configuration := Mock(return_value={}))
+
+    async def embed_blocks():
+        await asyncio.gather(*(node.embedder.embed_rows(Mock(), ACTIVE, [], bool) for _ in range(5)))
+
+    asyncio.run(embed_blocks())
+    read_configuration.assert_called_once()
 
 
 @pytest.mark.parametrize(

@@ -92,6 +92,7 @@ class RowEmbedder:
         self._next_start_time = 0.0
         self._running_call_count = 0
         self._configurations: dict[Path, dict[str, str]] = {}
+        self._configuration_lock = asyncio.Lock()
         self._pacer = budget.create_pacer(settings.rollout_timeout_s)
 
     @property
@@ -150,6 +151,15 @@ class RowEmbedder:
         finally:
             self._running_call_count -= 1
 
+    async def _obtain_configuration(self, sha256: str, model_path: Path) -> dict[str, str]:
+        """Reading it copies and hashes the whole model, at the node's own priority."""
+        async with self._configuration_lock:
+            if (encoder := self._slots.encoders.get(sha256)) is not None:
+                return encoder.configuration
+            if model_path not in self._configurations:
+                self._configurations[model_path] = await asyncio.to_thread(_read_configuration, model_path)
+            return self._configurations[model_path]
+
     async def _run_jobs(
         self,
         replica: ShardReplica,
@@ -158,10 +168,9 @@ class RowEmbedder:
         rows: NDArray[np.int64],
         is_cancelled: Callable[[], bool],
     ) -> None:
-        if model_path not in self._configurations:
-            self._configurations[model_path] = await asyncio.to_thread(_read_configuration, model_path)
-        backbone_id = self._configurations[model_path].get("backbone_id")
-        is_hashed = self._configurations[model_path].get("type") == hashed.ENCODER_TYPE
+        configuration = await self._obtain_configuration(sha256, model_path)
+        backbone_id = configuration.get("backbone_id")
+        is_hashed = configuration.get("type") == hashed.ENCODER_TYPE
         max_row_count = MAX_JOB_ROWS if is_hashed else MAX_TRANSFORMER_JOB_ROWS
         while len(rows) and not is_cancelled():
             async with self._job_semaphore:
