@@ -67,6 +67,7 @@ One file per bug, with its cause, fix and test.
 - [Clients reported successes that had not happened](clients-report-false-success.md)
 - [A closure made an outdated policy look newer than its copies](closure-renumbers-outdated-policy.md)
 - [`search --csv`, `search-batch` and `status` reported success for incomplete answers](commands-hide-incomplete-answers.md)
+- [An erasure pass failed, because RocksDB skipped a file](compaction-skips-bottom-file.md)
 - [A complete export without a final line break replaces nothing (open)](complete-export-replaces-nothing.md)
 - [A put with `if_exists` survived an overlapping case deletion](conditional-put-survives-case-deletion.md)
 - [The console changed metadata values](console-changes-metadata.md)
@@ -203,7 +204,7 @@ One file per bug, with its cause, fix and test.
 - [A joining bank's documents gave no events](joining-bank-gives-no-events.md)
 - [A named field that no JSON line had was ignored](jsonl-ignores-absent-column.md)
 - [A deleted document was reported as kept](kept-document-is-deleted.md)
-- [A killed worker leaves its link directory](killed-worker-leaves-link-directory.md)
+- [A killed worker left its link directory](killed-worker-leaves-link-directory.md)
 - [One hung disk delayed every barrier by a lease](lagging-follower-delays-barriers.md)
 - [A large audit block could not be exported](large-audit-block-is-not-exported.md)
 - [The term index of large documents was never saved](large-documents-term-index-not-saved.md)
@@ -213,6 +214,7 @@ One file per bug, with its cause, fix and test.
 - [A surviving gateway that started late kept a lost model](late-gateway-keeps-lost-model.md)
 - [A shard stays down after two disks were mounted late](late-mounted-disks-stop-shard.md)
 - [A late reply or a wrong clock made a watch lose or invent events](late-reply-loses-watch-event.md)
+- [A late site built the wrong version, or waited for the wrong thing](late-site-builds.md)
 - [A site that missed a cutover cannot search without a coordinator](late-site-needs-coordinator.md)
 - [A leading coordinator that could not reach one bank blocked every cutover](leader-cut-off-from-one-site.md)
 - [A shard leader without the building weights blocked the cutover under writes](leader-without-building-weights.md)
@@ -334,8 +336,10 @@ One file per bug, with its cause, fix and test.
 - [A replayed training import made replicas diverge](replayed-import-diverges-replicas.md)
 - [Listing access requests sent the analyst's name to every member](request-list-sends-user-name.md)
 - [A restored and reopened site kept refusing all banks](reset-policy-replaces-backup-policy.md)
+- [A resize discarded the progress of a running build](resize-discards-build-progress.md)
 - [The first resize estimated its end in 5,049 hours](resize-estimate-counts-from-epoch.md)
 - [A resize could remove every live node that other banks know](resize-keeps-only-dead-listed-node.md)
+- [A resize promoted replicas without a term index](resize-promotes-unindexed-replicas.md)
 - [A respelled case shared a private numbered row](respelled-case-shares-private-row.md)
 - [A stopping node waited for the verification of a snapshot](restart-waits-for-verification.md)
 - [Node restarts failed searches while the bank's gateways were down](restarts-without-gateway-fail-searches.md)
@@ -414,6 +418,7 @@ One file per bug, with its cause, fix and test.
 - [A site whose nodes all restart is missing until a gateway runs (open)](site-without-gateway-stays-unverified.md)
 - [After a lost registry, a version that was never active was `retired`](skipped-version-becomes-retired.md)
 - [One slow audit disk failed searches and stalled writes](slow-audit-disk-fails-searches.md)
+- [A running load failed when a transformer began to build](slow-building-model-fails-load.md)
 - [A slow follower stalls its shards when another node stops (open)](slow-follower-stalls-failover.md)
 - [One slow disk at a leader stopped its site](slow-leader-disk.md)
 - [One slow node throttled bulk loads](slow-node-throttles-bulk-loads.md)
@@ -437,6 +442,7 @@ One file per bug, with its cause, fix and test.
 - [An old version of a row shared it](superseded-duplicate-shares-row.md)
 - [A reversed resize succeeded, and advised wiping two of three replicas](superseded-resize-advises-wipe.md)
 - [One surviving gateway stopped a restored consortium](surviving-gateway-record.md)
+- [Small faults of builds](suspected-faults-of-builds.md)
 - [A takeover among restored sites abandoned committed versions](takeover-abandons-committed-versions.md)
 - [One bank's faulty link blocked a takeover](takeover-blocked-by-one-holder.md)
 - [A takeover committed a version without its weights](takeover-commits-without-weights.md)
