@@ -140,6 +140,7 @@ The causes of fixed bugs are in [`bugs/`](bugs/README.md).
 - [Slow runs and the host's other guests](stolen-time.md)
 - [Restoring the weakened fault checks](stricter-fault-checks.md)
 - [Suspected faults that did not show](suspected-faults-not-reproduced.md)
+- [What became of the testers' leads](earlier-leads.md)
 - [The term index](term-index.md)
 - [Fewer and smaller term segments](term-segments.md)
 - [Term statistics in rounds](term-statistics.md)

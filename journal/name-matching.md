@@ -79,4 +79,4 @@ An attached extension and an account inside a longer number need keys in the ind
 | The given name's initial, in either order | 0.80 / 0.87 | The pairs have no namesakes, but in a bank it would list every `M. Rossi` as a hit |
 
 Both belong among the possible matches, which names do not have: that needs a second table in the request, which a bank at level 1 refuses. It was not built. Nicknames and other scripts need word lists.
-The expected failures are in `tests/known_issues/test_searches.py`.
+They [became possible matches later](bugs/names-miss-without-notice.md), without such a table.

@@ -21,6 +21,7 @@ One file per bug, with its cause, fix and test.
 - [`audit verify` and `audit archive` stop at the first log with an error](audit-commands-stop-at-first-error.md)
 - [The audit log confused damage with interrupted writes](audit-damage-and-interrupted-writes.md)
 - [An audit export took quadratic time within each file](audit-export-is-quadratic.md)
+- [An audit export lacked a lost disk's records, or had a downgraded process's twice](audit-export-precedes-recovery.md)
 - [Audit queries omitted records, hung or did not end](audit-queries-omit-records.md)
 - [A crash lost the audit records of answered reads](audit-records-lost-in-crash.md)
 - [`audit.max_total_bytes` ignored the `.digests` files](audit-size-limit-ignores-digests.md)
@@ -87,6 +88,7 @@ One file per bug, with its cause, fix and test.
 - [A coordinator's crash left the round's sample on the nodes](coordinator-crash-leaves-sample.md)
 - [An invalid reload ended the coordinator](coordinator-exits-on-invalid-reload.md)
 - [A site with a corrupt database was reported as healthy](corrupt-site-reported-healthy.md)
+- [Text under a shape, without a colour, or in an embedded table's private row was shared](covered-text-is-shared.md)
 - [One death during a planned restart stopped a shard](crash-during-resize-stops-shard.md)
 - [A cursor ended long before 110,000 hits](cursor-ends-early.md)
 - [The short fault run with cursors could check nothing](cursor-run-checks-nothing.md)
@@ -211,11 +213,13 @@ One file per bug, with its cause, fix and test.
 - [A case whose id was a large double survived its deletion](large-float-case-is-not-deleted.md)
 - [A large write was sent to the followers again and again, and found a new leader late](large-writes-are-resent.md)
 - [A failed operation takes effect after an unequal restore](late-bank-commits-failed-operation.md)
+- [Unanswered feedback, watch changes and decisions could apply late, and the console sent some requests twice](late-feedback-watch-or-decision.md)
 - [A surviving gateway that started late kept a lost model](late-gateway-keeps-lost-model.md)
 - [A shard stays down after two disks were mounted late](late-mounted-disks-stop-shard.md)
 - [A late reply or a wrong clock made a watch lose or invent events](late-reply-loses-watch-event.md)
 - [A late site built the wrong version, or waited for the wrong thing](late-site-builds.md)
 - [A site that missed a cutover cannot search without a coordinator](late-site-needs-coordinator.md)
+- [A quoted CRLF was changed, a footer divided a name, and an id without its zeros got a second copy](layout-and-ids-lose-text.md)
 - [A leading coordinator that could not reach one bank blocked every cutover](leader-cut-off-from-one-site.md)
 - [A shard leader without the building weights blocked the cutover under writes](leader-without-building-weights.md)
 - [A leader without the active weights refused all puts](leader-without-weights.md)
@@ -250,6 +254,7 @@ One file per bug, with its cause, fix and test.
 - [A model download filled a node's disk](model-download-fills-disk.md)
 - [A private row was shared when its derived id changed](moved-private-row.md)
 - [A moved row keeps a shared chunk](moved-row-keeps-shared-chunk.md)
+- [`names` and `screen` missed initials, rare titles and metadata without a notice](names-miss-without-notice.md)
 - [A leader without room for a term segment blocked all puts](nearly-full-leader.md)
 - [One search over nested metadata held the gateway's event loop](nested-metadata-stalls-gateway.md)
 - [A new replica counted as a second lost disk](new-replica-counts-as-lost-disk.md)
@@ -375,6 +380,7 @@ One file per bug, with its cause, fix and test.
 - [A reused idempotency key got 200 without effect](reused-key-is-acknowledged-without-effect.md)
 - [A plan that was installed twice admitted an earlier disk](reused-plan.md)
 - [A reused revision released unreviewed text](reused-revision.md)
+- [Two ways in which a revived record escaped the reopening's check](revived-record-escapes-the-reopening.md)
 - [A revoked token completed a request that was already open](revoked-token-completes-open-request.md)
 - [A revoked token received a response that had waited for the audit log](revoked-token-reads-after-audit-wait.md)
 - [Many rewrites lost events and stalled all watches](rewrites-misjudge-and-stall-watches.md)
@@ -424,6 +430,7 @@ One file per bug, with its cause, fix and test.
 - [One slow node throttled bulk loads](slow-node-throttles-bulk-loads.md)
 - [Search bodies had no memory bound](slow-search-bodies.md)
 - [Slow training also failed the term statistics](slow-training-fails-statistics.md)
+- [Small faults that testers had only suspected](small-faults-from-leads.md)
 - [A snapshot or restart ended an erasure's wait for a reload](snapshot-ends-reload-wait.md)
 - [A case deletion at a stale shard lost a document of another case](stale-case-deletion-loses-moved-document.md)
 - [A reload kept another site's former placement](stale-foreign-placement.md)

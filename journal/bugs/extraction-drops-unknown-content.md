@@ -26,7 +26,7 @@ an extension element within a cell, crop marks that counted as outlines, and the
 **Rejected.** `html.parser` reports no implied end tags, which hidden elements need. No RTF parser was added: such a part gives a warning.
 An e-mail without its closing boundary stays rejected, because a truncated one looks the same.
 
-**Open.** A running header or footer still divides a name across pages (`tests/known_issues/test_loading.py::test_footer_divides_no_name`). An untagged PDF does not mark them, and moving text by its position would divide other names.
+**Open at the time** was a name that a running header or footer divides; see [its fix](layout-and-ids-lose-text.md).
 
 **Cost.** One more dependency, and [time](../document-extraction.md#times). A logo in an e-mail now gives a warning.
 

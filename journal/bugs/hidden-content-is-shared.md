@@ -39,9 +39,7 @@ Styles for print, dark mode or a phone also hid visible text; media queries are 
 - Treating DOCX comments as hidden. Word shows them, and the manual promises them.
 - Judging a glyph of another script whose font is not embedded: it renders blank on a machine without that font.
 
-**Open.** Text under a picture that covers half of its page is kept, because OCR programs store their text so. A shape over text in a DOCX, a workbook or HTML needs a layout engine, since those files do not say where a word lies
-(`tests/known_issues/test_loading.py::test_text_under_a_shape_is_not_shared`).
-Unpainted PDF text that lies over other text is taken for an OCR layer.
+**Open at the time** were text under shapes and large pictures, and unpainted text; see [their fix](covered-text-is-shared.md).
 
 **Cost.** See [the times](../document-extraction.md#times). The CPU limit of a PDF now applies per 32 pages, because its images are decoded.
 

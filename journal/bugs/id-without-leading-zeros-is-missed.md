@@ -10,6 +10,6 @@ A second tester added the apostrophe of a CSV export, `1,234,567` and `{UUID}`. 
 
 **Rejected.** Every width for every row multiplies a load's lookups by about 15. Returning such ids from `/v1/padded-ids` would crash the `delete` of 0.2.0, which maps each result back.
 
-**Left.** A shared row whose stored width is not in the sample gets a second shared copy, which `--reconcile` removes.
+**Left at the time** was a shared row whose stored width is not in the sample; see [its fix](layout-and-ids-lose-text.md).
 
 **Cost.** One page of the listing per load with numeric ids. **Tests:** `tests/loading/test_private_copies.py`, `test_listing.py::test_deletion_of_a_number_without_its_zeros_fails`.

@@ -1,9 +1,14 @@
 import csv
 import json
+import socket
 from dataclasses import replace
+from types import SimpleNamespace
 
 import pytest
+from typer.testing import CliRunner
 
+from tenbridge.cli import load
+from tenbridge.client import drivers, session
 from tenbridge.errors import UnavailableError
 from tenbridge.loading.loader import Loader
 from tenbridge.loading.options import LoadOptions
@@ -263,3 +268,17 @@ def test_dry_run_rejects_the_pairs_that_a_load_rejects(client, load_csv):
             (3, "not_found"),
             (5, "not_found"),
         ]
+
+
+def test_load_waits_for_its_first_connection(tmp_path, monkeypatch):
+    sleeps_s = []
+    clock = SimpleNamespace(sleep=sleeps_s.append, monotonic=lambda: sum(sleeps_s))
+    for module in (drivers, session):
+        monkeypatch.setattr(module, "time", clock)
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path))
+    (path := tmp_path / "rows.csv").write_text("id,text\na,note\n")
+    with socket.socket() as closed_socket:
+        closed_socket.bind(("127.0.0.1", 0))
+        url = f"https://127.0.0.1:{closed_socket.getsockname()[1]}"
+        result = CliRunner().invoke(load.app, [str(path), "--url", url, "--token", "token"])
+    assert isinstance(result.exception, UnavailableError) and 115 <= sum(sleeps_s) <= 120

@@ -1,0 +1,30 @@
+# Text under a shape, without a colour, or in an embedded table's private row was shared
+
+**Found by** testers of the [first fix](hidden-content-is-shared.md), which left these as known issues. Probes of their leads added transparent text, and white text that a rule or other text crosses.
+
+| How it showed, with exit code 0 | Cause | Fix |
+|---|---|---|
+| Unpainted, transparent or white PDF text was shared wherever other text or a rule crossed it | A glyph counted as visible if its box had any contrast | A page with more than black text is rendered again without its text. A text object is hidden if 70% of its background has its colour. Unpainted text counts as OCR only over an image or an outline, and only where that has contrast. |
+| PDF text under a picture of over half the page was shared | It was taken for a scan above its OCR text | A scan must cover 90% |
+| A workbook's cell under a filled shape or a picture was shared | Drawings were only read as text | Their anchors and the sizes of rows and columns give the covered cells, which count as hidden. So does a long text that extends under one. |
+| A hidden cell was shared if an option named its column | Naming a column selected everything that was hidden in it | It selects only a hidden column |
+| Text under a DOCX or HTML shape was shared | These formats give text no position | An opaque shape in front of the text rejects a shared file, unless it is a rule, a check box, a framed white box or a text box that is not black |
+| An embedded table of `Yes` and `No` shared its private rows | Plain headers were taken for a form | A form's cells are pairs, with `Private` as a value. Any other header counts, and so does a column that is mostly flags. |
+
+Files that LibreOffice wrote with a black rectangle gave those results as DOCX, XLSX and PDF.
+
+**Rejected.**
+
+- Rendering DOCX with LibreOffice. It is no dependency, and its layout is not Word's, so it would name other words than those that the author covered.
+- Leaving out the paragraph that anchors a shape. The shape may lie anywhere on the page, and a heuristic must not select what is shared.
+- Rejecting every text box and picture in front of the text. Letterheads, signatures and stamps are such shapes.
+- Comparing the page with and without each text object. White text over black text changes the page too.
+- Hiding the cells under a chart. A spreadsheet program inserts it over its own table, which it shows.
+
+**Open.** Text under a DOCX picture or under a text box that is not black. Unpainted PDF text over a picture, and any text under a picture of a whole page: these are the bytes of an OCR layer, and only OCR could compare them.
+A table with two plain headers and one row is the same text as a form. Each has an expected failure in `tests/known_issues/test_loading.py`.
+
+**Cost.** A DOCX file with a coloured bar in front of its text needs `--hidden-content load`. The least CPU time of five runs, on a busy machine: a black PDF page took 11.5 ms before and 12.4 ms now, with the [joined lines](layout-and-ids-lose-text.md); one with two colours 17 and 24 ms.
+
+**Tests.** `test_hidden_text_is_loaded_only_on_request` and `test_picture_over_most_of_a_page_hides_its_text` in `test_pdf_files.py`, `test_shape_that_may_cover_text_rejects_a_shared_file`, `test_opaque_layer_rejects_a_shared_message`,
+`test_cell_under_a_shape_is_hidden`, `test_option_that_names_a_column_shares_no_hidden_cell_of_it` and `test_private_row_is_recognised_under_plain_headers`, all in `tests/loading`.
