@@ -1,6 +1,7 @@
 """What a process does about the copies of its log while a node is slow or silent."""
 
 import asyncio
+import os
 from types import SimpleNamespace
 from unittest.mock import Mock
 
@@ -103,3 +104,16 @@ def test_copies_of_a_downgraded_process_are_no_second_log(tmp_path):
     assert asyncio.run(list_exposed_ids(set())) == [read_file_id(path)]
     assert asyncio.run(list_exposed_ids({OWNER})) == []
     assert store.list_copies(OWNER)[0] == {read_file_id(path): path.stat().st_size}
+
+
+def test_block_of_any_size_is_streamed(tmp_path):
+    async def write_large_block():
+        audit, run_check = await start_copier(tmp_path / "log", [holder])
+        await run_check()
+        for content in (os.urandom(3 * copying.PART_BYTES), b"later"):
+            audit.record_event("test", None, None, content=content)
+            await audit.flush()
+        assert list(holder.store.list_copies(OWNER)[0].values()) == [audit.last_block.end_offset]
+
+    holder = Holder(tmp_path / "holder")
+    asyncio.run(write_large_block())

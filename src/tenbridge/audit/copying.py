@@ -71,14 +71,17 @@ class AuditCopier:
         tasks.run_periodically(self._check_copies, CHECK_INTERVAL_S, "copy the audit log", self._wake_event)
 
     def _send_block(self, block: WrittenBlock) -> None:
-        if self._sync_time == -math.inf:
+        # A congested connection drops the parts of a large block, so the copy is checked at once.
+        if self._sync_time == -math.inf or len(block.content) > PART_BYTES:
             self._wake_event.set()
         if self._backlog is not None:
             self._backlog.append(block)
-        elif self._holder is not None and len(block.content) <= PART_BYTES:
-            self._holder.notify(
-                methods.STREAM_AUDIT_BLOCK, CopyPart(block.file_id, block.offset, block.content)
-            )
+        elif self._holder is not None:
+            for start in range(0, len(block.content), PART_BYTES):
+                part = CopyPart(
+                    block.file_id, block.offset + start, block.content[start : start + PART_BYTES]
+                )
+                self._holder.notify(methods.STREAM_AUDIT_BLOCK, part)
 
     async def _describe_recovery(self) -> str | None:
         """Return None once the nodes serve every record that this process has lost."""
