@@ -172,6 +172,7 @@ One file per bug, with its cause, fix and test.
 - [The release gate sometimes rejected a test's round](frozen-round-rejected-in-test.md)
 - [A full disk at a coordinator or a gateway blocked new versions](full-disk-blocks-versions.md)
 - [An upgraded gateway with a full disk exited at its start](full-gateway-disk-fails-upgrade.md)
+- [A full recovery finalised an upgrade](full-recovery-finalises-upgrade.md)
 - [One wrong clock numbered a full recovery below the previous one](full-recovery-follows-one-clock.md)
 - [One node with a full disk failed every round](full-trainer-disk.md)
 - [A gateway that could not reach a leader failed its writes](gateway-cannot-reach-leader.md)
@@ -289,6 +290,7 @@ One file per bug, with its cause, fix and test.
 - [An interrupted restore left a shard in its earlier state](partial-install.md)
 - [A piped text file replaced the one before it](piped-file-replaces-earlier-file.md)
 - [A resize's restarts failed searches, and its copies delayed a round](planned-restart-fails-searches.md)
+- [Release 0.2.0 acknowledged the retry of a write that this release had refused](previous-release-acknowledges-refused-write.md)
 - [A flag in a similar column was ignored](private-flag-in-metadata.md)
 - [A renamed private file, or a private row with a new id, was shared](private-text-is-shared-under-a-new-id.md)
 - [Build progress gave every member each bank's exact document count](progress-reveals-document-count.md)
@@ -321,6 +323,7 @@ One file per bug, with its cause, fix and test.
 - [The removal of a running audit file read as a digest mismatch](removed-audit-file-reads-as-mismatch.md)
 - [A removed site let a version go backward](removed-site-serves-old-version.md)
 - [`policy reopen` failed directly after a restore](reopen-races-policy-recovery.md)
+- [A large site could not pass its check for revived deletes](reopening-times-out-at-large-sites.md)
 - [A repeated delete fails while another shard is down (open)](repeated-delete-fails-with-other-shard-down.md)
 - [A repeated delete removed another document](repeated-delete-removes-other-document.md)
 - [A line with a failed condition took effect if its id was repeated](repeated-id-drops-failed-condition.md)
@@ -381,6 +384,7 @@ One file per bug, with its cause, fix and test.
 - [A plan that was installed twice admitted an earlier disk](reused-plan.md)
 - [A reused revision released unreviewed text](reused-revision.md)
 - [Two ways in which a revived record escaped the reopening's check](revived-record-escapes-the-reopening.md)
+- [After 5,000 revocations, a restore made revoked tokens valid](revocations-are-displaced.md)
 - [A revoked token completed a request that was already open](revoked-token-completes-open-request.md)
 - [A revoked token received a response that had waited for the audit log](revoked-token-reads-after-audit-wait.md)
 - [Many rewrites lost events and stalled all watches](rewrites-misjudge-and-stall-watches.md)

@@ -21,9 +21,9 @@ from tenbridge.protocol.feature_levels import (
     gate_field,
 )
 from tenbridge.protocol.upgrade_api import UpgradeParticipant
-from tenbridge.protocol.versions import Manifest, ModelReference, RolloutRecord, Signed
+from tenbridge.protocol.versions import Manifest, ModelReference, RolloutRecord, Signed, WitnessReport
 from tenbridge.replication.messages import Entry, Position
-from tenbridge.rollout.recovery import recover_checkpoint
+from tenbridge.rollout.recovery import recover_checkpoint, select_first_level
 from tenbridge.rollout.signing import decode_signed
 from tenbridge.rollout.state import RolloutState, SiteReport
 from tenbridge.rollout.upgrades import summarize_upgrade
@@ -131,6 +131,25 @@ def test_damaged_level_file_keeps_the_finalised_level_and_is_repaired(tmp_path, 
     assert file.level == 2
     asyncio.run(file.learn_level(2))
     assert path.read_bytes() == intact_content
+
+
+@pytest.mark.parametrize(
+    ("levels", "is_full_recovery", "expected_level"),
+    [((1, 2), False, 2), ((1, 1), False, 1), ((1, 2), True, 1), ((2, 2), True, 2)],
+)
+def test_consortium_without_a_record_takes_no_level_that_a_site_lacks(
+    levels, is_full_recovery, expected_level
+):
+    reports = [
+        WitnessReport({}, [], None, feature_level=finalised, supported_level=supported)
+        for finalised, supported in [(2, 2), levels]
+    ]
+    manifests, level = (
+        {1: Manifest(model=ModelReference(1, "digest", 8), encoder={})},
+        select_first_level(reports, is_full_recovery),
+    )
+    checkpoint = recover_checkpoint(None, None, manifests, ["a", "b"], 1.0, 0.0, level)
+    assert checkpoint.record.feature_level == expected_level
 
 
 def test_coordinator_adopts_the_level_of_a_record_that_its_registry_has_lost():

@@ -4,16 +4,31 @@ import asyncio
 import json
 from itertools import count
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 
-from tenbridge.errors import ConflictError, LimitExceededError, OverloadedError, UnavailableError
+from tenbridge.errors import (
+    ConflictError,
+    LimitExceededError,
+    OverloadedError,
+    UnavailableError,
+    UnsupportedMethodError,
+)
 from tenbridge.gateway.writes import writer as writer_module
 from tenbridge.gateway.writes.bodies import WriteRequest
 from tenbridge.gateway.writes.calls import commit_request
 from tenbridge.gateway.writes.writer import DocumentWriter
 from tenbridge.limits import MAX_ENTRY_DOCUMENTS
-from tenbridge.protocol.documents import ADD_FEEDBACK, DeleteReply, PutReply, PutRequest, compute_shard
+from tenbridge.protocol.documents import (
+    ADD_FEEDBACK,
+    DELETE_DOCUMENTS,
+    PUT_DOCUMENTS,
+    DeleteReply,
+    PutReply,
+    PutRequest,
+    compute_shard,
+)
 
 # Far more event-loop turns than a writer needs to return an error.
 SLOW_TURN_COUNT = 1_000
@@ -114,3 +129,30 @@ def test_overload_is_never_reported_for_a_write():
     with pytest.raises(UnavailableError) as raised:
         asyncio.run(commit_request(SimpleNamespace(call_leader=call_leader), 0, ADD_FEEDBACK, None, 0.1))
     assert raised.value.http_status == 503
+
+
+def test_line_that_the_previous_release_accepts_is_not_rejected_beside_its_leader():
+    """That leader would acknowledge the whole retry of an old gateway, whose entry has one more line."""
+    methods = []
+
+    async def call_leader(shard, method, request, timeout_s):
+        methods.append(method)
+        raise UnsupportedMethodError(method.name)
+
+    writer = DocumentWriter(
+        SimpleNamespace(entry=SimpleNamespace(shard_count=1), call_leader=call_leader), 2.5
+    )
+    body = b'{"id": "a", "text": "x"}\n{"id": "b", "text": "x", "source": "row", "metadata": {"case_id": 1}}'
+    with pytest.raises(UnavailableError, match="is reserved"):
+        asyncio.run(writer.put_documents(WriteRequest(body, b"digest")))
+    assert PUT_DOCUMENTS not in methods
+
+
+def test_deletion_of_a_path_is_not_cancelled_at_a_leader_of_the_previous_release(monkeypatch):
+    """That leader would acknowledge the cancelled retry of an old gateway."""
+    monkeypatch.setattr(writer_module, "find_omitted_file", AsyncMock(return_value=("file-id", "memo.txt")))
+    site = SimpleNamespace(entry=SimpleNamespace(shard_count=1))
+    site.call_leader = AsyncMock(side_effect=UnsupportedMethodError("unknown"))
+    with pytest.raises(UnavailableError, match=r"memo\.txt"):
+        asyncio.run(DocumentWriter(site, 2.5).refuse_file_paths(WriteRequest(b"", b"digest"), ["memo.txt"]))
+    assert DELETE_DOCUMENTS not in [call.args[1] for call in site.call_leader.call_args_list]

@@ -28,6 +28,7 @@ from tenbridge.rollout.recovery import (
     exclude_versions,
     is_record_rolled_back,
     recover_checkpoint,
+    select_first_level,
     select_newest_record,
     select_recovered_manifests,
     select_referenced_manifests,
@@ -76,8 +77,9 @@ async def take_over(context: CoordinatorContext, history: History, witnesses: Wi
             history.request_results.setdefault(request_key, number)
     await _convert_start_times(history, context.read_clocks())
     settings, now = context.consortium.settings, context.read_time()
+    first_level = select_first_level(reports.values(), needs_full_recovery)
     checkpoint = recover_checkpoint(
-        history.checkpoint, record, history.manifests, context.sites, settings.min_coverage, now
+        history.checkpoint, record, history.manifests, context.sites, settings.min_coverage, now, first_level
     )
     if recovery_model is not None:
         checkpoint = activate_recovery_version(checkpoint, history.manifests, recovery_model)

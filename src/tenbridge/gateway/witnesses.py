@@ -152,11 +152,11 @@ class PolicyWitness:
         async with self._lock:
             remaining_s = max(deadline - read_clock(), RETRY_INTERVAL_S)
             copies = await self._site.call_leader(0, UPDATE_POLICY_COPY, self._copies, remaining_s)
-            # An emptied shard 0 has forgotten tokens that a backup still holds as valid.
-            digests = dict.fromkeys(
-                each for copy in (*self._copies, *copies) for each in copy.revoked_digests
-            )
-            revoked_digests = tuple(digests)[-MAX_TOKENS:]
+            # An emptied shard 0 has forgotten tokens that a backup still holds as valid. Those that it held
+            # last are at the end, so only tokens that had expired before them are dropped.
+            held = dict.fromkeys(each for copy in copies for each in copy.revoked_digests)
+            absent = [each for copy in self._copies for each in copy.revoked_digests if each not in held]
+            revoked_digests = (*absent[-MAX_TOKENS:], *held)
             self._copies = [msgspec.structs.replace(each, revoked_digests=revoked_digests) for each in copies]
 
     async def _write_copy(self) -> None:

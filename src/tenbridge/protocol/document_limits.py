@@ -29,6 +29,10 @@ TRUE_SPELLINGS = frozenset({"true", "t", "yes", "y", "1", "1.0"})
 _encode_json = msgspec.json.Encoder(decimal_format="number").encode
 
 
+class ReservedSourceError(InvalidRequestError):
+    """Release 0.2.0 accepts such a document."""
+
+
 def check_size(field_name: str, value: str, max_bytes: int) -> None:
     if 4 * len(value) > max_bytes and (size := len(value.encode())) > max_bytes:
         raise LimitExceededError(f"{field_name} has {size} bytes, above the limit of {max_bytes} bytes")
@@ -108,7 +112,7 @@ def _check_own_case(line: DocumentLine, case_id: object) -> None:
     row_id = get_parent_id(line.id) if line.is_chunk else line.id
     is_legacy_row = bool(line.is_chunk or line.chunk_count) and case_id in (row_id, f"row:{row_id}")
     if case_id is not None and not is_legacy_row:
-        raise InvalidRequestError(
+        raise ReservedSourceError(
             f"source={OWN_CASE_SOURCE!r} is reserved for legacy chunks without a case, and would exclude the "
             f"record from case_id={case_id!r}; use another source"
         )

@@ -209,6 +209,9 @@ class WitnessReport(Struct, frozen=True):
     status: WitnessStatus = WitnessStatus()
     # The answering node's Unix time.
     wall_time: Annotated[float | None, gate_field(2, is_ignorable=True)] = None
+    # The level that the site has finalised, and the highest one of the answering node.
+    feature_level: Annotated[int, gate_field(2, is_ignorable=True)] = FIRST_LEVEL
+    supported_level: Annotated[int, gate_field(2, is_ignorable=True)] = FIRST_LEVEL
 
 
 class ReadModelRequest(Struct, frozen=True):

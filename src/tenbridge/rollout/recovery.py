@@ -7,7 +7,13 @@ from itertools import pairwise
 from msgspec.structs import replace
 
 from tenbridge.protocol.feature_levels import SUPPORTED_LEVEL
-from tenbridge.protocol.versions import AbandonedVersions, Manifest, ModelReference, RolloutRecord
+from tenbridge.protocol.versions import (
+    AbandonedVersions,
+    Manifest,
+    ModelReference,
+    RolloutRecord,
+    WitnessReport,
+)
 from tenbridge.rollout.quorums import compute_required
 from tenbridge.rollout.state import Checkpoint, get_epoch
 
@@ -102,6 +108,12 @@ def activate_recovery_version(
     )
 
 
+def select_first_level(reports: Iterable[WitnessReport], is_full_recovery: bool) -> int:
+    """A new consortium starts at the highest level of all sites. A recovery finalises no upgrade."""
+    levels = [each.feature_level if is_full_recovery else each.supported_level for each in reports]
+    return min([SUPPORTED_LEVEL, *levels])
+
+
 def recover_checkpoint(
     registered: Checkpoint | None,
     newest_record: RolloutRecord | None,
@@ -109,8 +121,9 @@ def recover_checkpoint(
     sites: Sequence[str],
     min_coverage: float,
     now: float,
+    first_level: int = SUPPORTED_LEVEL,
 ) -> Checkpoint:
-    """Return the state to resume from. Without any record, the first version is active at once."""
+    """Return the state to resume from. Without any record, the first version is active at `first_level`."""
     if newest_record is None:
         newest_record = RolloutRecord(
             sequence=0,
@@ -120,7 +133,7 @@ def recover_checkpoint(
             required=compute_required(len(sites), min_coverage),
             retirement_complete=True,
             initialized_sites=(),
-            feature_level=SUPPORTED_LEVEL,
+            feature_level=first_level,
         )
     if registered is None:
         return Checkpoint(newest_record, now)

@@ -57,8 +57,9 @@ def read_history(store: DocumentStore, policy: SitePolicy, site: str) -> Visibil
     items, start_time_ms = list(store.scan_items(_CHANGE)), 0
     for key, value in reversed(items):
         change = msgspec.msgpack.decode(value, type=_Change)
-        if len(items) == MAX_CHANGE_COUNT:
-            start_time_ms = change.time_ms
+        # A complete history starts with the default settings. Others were set before the finalisation.
+        has_settings = bool(change.released_fields or change.share_filters)
+        start_time_ms = change.time_ms if has_settings or len(items) == MAX_CHANGE_COUNT else 0
         settings = SitePolicy(released_fields=change.released_fields, share_filters=change.share_filters)
         if (revision := int.from_bytes(key)) > policy.revision:
             continue

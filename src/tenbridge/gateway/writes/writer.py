@@ -19,6 +19,8 @@ from tenbridge.errors import (
     LimitExceededError,
     NotFoundError,
     TenbridgeError,
+    UnavailableError,
+    UnsupportedMethodError,
 )
 from tenbridge.gateway.parsing import (
     SLICE_BYTES,
@@ -44,6 +46,7 @@ from tenbridge.limits import (
 from tenbridge.protocol.access_requests import parse_request_id
 from tenbridge.protocol.administration import CANCEL_ADMIN_ACTION
 from tenbridge.protocol.api import WATCHES_PATH, BulkResponse, CancellationRequest, LineError, WriteKind
+from tenbridge.protocol.document_limits import ReservedSourceError
 from tenbridge.protocol.documents import (
     ADD_TRAINING_PAIRS,
     DELETE_CASES,
@@ -57,6 +60,7 @@ from tenbridge.protocol.documents import (
     compute_shard,
 )
 from tenbridge.protocol.indexing_cost import estimate_put_cost, is_put_paced
+from tenbridge.protocol.removals import FIND_RETAINED_INDEXES, RetentionRequest
 from tenbridge.protocol.write_keys import (
     CANCEL_COMMAND,
     CANCELLATION_NUMBER,
@@ -165,6 +169,7 @@ class DocumentWriter:
         if (file := await find_omitted_file(self._site, ids)) is None:
             return
         file_id, path = file
+        await self._require_upgraded_leaders(f"id={path!r} is the source_path of the file id={file_id!r}")
         shard = compute_shard(path, self._shard_count)
         # A shard refuses an empty deletion if its cancellation key is applied, so this one tests that key.
         probe = DeleteRequest(shard, secrets.token_bytes(KEY_BYTES), [], write.derive_key(shard, 0))
@@ -318,7 +323,7 @@ class DocumentWriter:
 
         lines = io.BytesIO(write.body)
         lines.seek(len(codecs.BOM_UTF8) if write.body.startswith(codecs.BOM_UTF8) else 0)
-        slice_bytes = 0
+        slice_bytes, has_upgraded_leaders = 0, False
         pipeline = WritePipeline(
             self._shard_count, save_chunk, MAX_CHUNKS_IN_FLIGHT, max_chunk_items, get_weight
         )
@@ -328,6 +333,9 @@ class DocumentWriter:
                     if not line.isspace():
                         pipeline.add_item(line_number, *parse_line(line))
                 except InvalidRequestError as error:
+                    if isinstance(error, ReservedSourceError) and not has_upgraded_leaders:
+                        await self._require_upgraded_leaders(f"line={line_number}: {error.detail}")
+                        has_upgraded_leaders = True
                     errors.append(LineError(line_number, find_line_id(line), error.code, error.detail))
                 if len(errors) > MAX_LINE_ERRORS:
                     raise LimitExceededError(
@@ -339,6 +347,18 @@ class DocumentWriter:
                     slice_bytes = 0
                     await pipeline.send_full_chunks()
         return BulkResponse(acknowledged_count, sorted(errors, key=lambda error: error.line))
+
+    async def _require_upgraded_leaders(self, detail: str) -> None:
+        """Call it before refusing what release 0.2.0 accepts, whose leaders would acknowledge its retry."""
+        try:
+            await gather_calls(
+                commit_request(
+                    self._site, shard, FIND_RETAINED_INDEXES, RetentionRequest(shard, []), WRITE_TIMEOUT_S
+                )
+                for shard in range(self._shard_count)
+            )
+        except UnsupportedMethodError:
+            raise UnavailableError(f"{detail}; a node has an earlier release than this gateway") from None
 
     async def _report_removal(self, shard: int) -> None:
         if self._copy_removals is not None:

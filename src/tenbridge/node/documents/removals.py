@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Iterator
 from typing import NamedTuple
+from weakref import WeakKeyDictionary
 
 import msgspec
 
@@ -30,6 +31,7 @@ from tenbridge.protocol.removals import (
 )
 from tenbridge.storage.cases import get_written_case_id
 from tenbridge.storage.chunk_links import count_legacy_rows
+from tenbridge.storage.digest_index import DigestIndex
 from tenbridge.storage.document_store import DocumentReader, DocumentStore
 from tenbridge.storage.removals import (
     find_imported_index,
@@ -43,8 +45,6 @@ from tenbridge.storage.rows import RowSnapshot
 from tenbridge.terms.conditions import select_rows
 from tenbridge.terms.shard_terms import TermView
 from tenbridge.transport.network import Network
-
-ROWS_PER_SCAN = 65_536
 
 
 class _ShardView(NamedTuple):
@@ -62,11 +62,13 @@ class _ShardView(NamedTuple):
     default_private: bool
     terms: TermView
     reader: DocumentReader
+    digest_index: DigestIndex
 
 
 class RemovalService:
     def __init__(self, network: Network, shards: LocalShards) -> None:
         self._shards = shards
+        self._digest_indexes: WeakKeyDictionary[DocumentStore, DigestIndex] = WeakKeyDictionary()
         RevivalCheckService(network, shards)
         network.register(READ_REMOVALS, self._read_removals)
         network.register(FIND_RETAINED_INDEXES, self._find_retained_indexes)
@@ -105,6 +107,7 @@ class RemovalService:
             state.control.sharing.default_private or self._shards.policy.default_private,
             replica.terms.get_view(),
             replica.open_reader(),
+            self._digest_indexes.setdefault(store, DigestIndex()),
         )
         return await asyncio.to_thread(_create_report, view, request.removals)
 
@@ -115,14 +118,10 @@ class RemovalService:
 
 
 def _create_report(view: _ShardView, removals: list[Removal]) -> RevivalReport:
-    """Blocks, because it hashes the id of every live row."""
+    """Blocks."""
     lost_removals = [each for each in removals if not _is_retained(view, each)]
     digests = {digest for each in lost_removals for digest in _split_digests(each)}
-    rows = {}
-    for start in range(0, view.rows.row_count if digests else 0, ROWS_PER_SCAN):
-        for row in view.rows.find_live_rows(start, start + ROWS_PER_SCAN).tolist():
-            if (digest := hash_document_id(view.rows.get_id(row))) in digests:
-                rows[digest] = row
+    rows = view.digest_index.find_rows(view.rows, digests)
     approved_ids = {hash_document_id(each.encode()): each for each in view.approved_ids}
     items: dict[str, RevivedItem] = {}
     positions: dict[RemovalPosition, None] = {}

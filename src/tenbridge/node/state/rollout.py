@@ -9,6 +9,7 @@ from tenbridge.errors import TenbridgeError, UnavailableError, VersionNotReadyEr
 from tenbridge.node.state.data_loss import DataLossGuard
 from tenbridge.node.state.models import NodeModels
 from tenbridge.node.state.shards import LocalShards, ShardReplica
+from tenbridge.protocol.feature_levels import SUPPORTED_LEVEL
 from tenbridge.protocol.generations import get_generation
 from tenbridge.protocol.method import Empty, Identity
 from tenbridge.protocol.site import (
@@ -278,7 +279,8 @@ class SiteControl:
         status = await self._read_status(replica)
         control = replica.state.control
         report = control.witness.create_report(control.record, control.fenced_below, status.generation)
-        return replace(report, wall_time=time.time())
+        level = replica.state.store.feature_level
+        return replace(report, wall_time=time.time(), feature_level=level, supported_level=SUPPORTED_LEVEL)
 
     async def maintain_archive(self) -> None:
         """Only shard 0's nodes know the manifests, so the others keep just the models of the two slots."""
