@@ -142,7 +142,7 @@ def test_uuid_is_found_as_a_whole_under_few_keys(shard):
     values = [str(uuid.UUID(int=generator.getrandbits(128))) for _ in range(200)]
     for value in values:
         shard.put_text("", {"reference": value}, value)
-    assert count_keys(shard) < 3 * len(values)
+    assert count_keys(shard) < 4 * len(values)
     for value in values:
         for query in (value, value.upper(), value.replace("-", "")):
             assert search_identifier(shard, query)[0] == 1, query
@@ -151,7 +151,7 @@ def test_uuid_is_found_as_a_whole_under_few_keys(shard):
 def test_metadata_without_identifiers_has_no_identifier_keys(shard):
     metadata = {"kind": "mule", "amount": 9500.25, "fee": "9,500.25", "opened": "2024-03-31", "n": 7}
     shard.put_text("", metadata)
-    assert count_keys(shard) == len(metadata)
+    assert count_keys(shard) == len(metadata) + 2  # Both texts have an exact key too.
 
 
 @pytest.mark.parametrize(
@@ -159,7 +159,7 @@ def test_metadata_without_identifiers_has_no_identifier_keys(shard):
 )
 def test_only_a_possible_name_in_metadata_has_keys_for_its_words(shard, value, pair_count):
     shard.put_text("", {"note": value})
-    assert count_keys(shard) == 1 + pair_count
+    assert count_keys(shard) == 2 + pair_count
 
 
 @pytest.mark.parametrize("term", ["mule", "money mule", f"mule account {ACCOUNT}", "$500", "$1,250,000.00"])

@@ -118,7 +118,7 @@ def encode_key_ranges(metadata: bytes, table: tuple[bytes, bytes, bytes], /) -> 
     """Return (field, low, high) for each key by which a filter finds `metadata`, in order."""
 
 def encode_value_ranges(metadata: bytes, table: tuple[bytes, bytes, bytes], /) -> bytes:
-    """Return sorted, distinct key ranges that match the scalars of `metadata`."""
+    """Return sorted, distinct key ranges that match the scalars of `metadata`, with the exact keys."""
 
 def choose_query_terms(
     query: str,

@@ -28,7 +28,9 @@ _STRING_KIND, _NUMBER_KIND, _DATE_KIND, _BOOLEAN_KIND, _NULL_KIND, _DIGITS_KIND,
 _KIND_MASK, _DIGITS_MASK, _SPELLING_MASK = 0x7, 0x7FF, 0xFFFFFF
 _MAX_VALUE = 2**64 - 1
 _CANONICAL_INTEGER = re.compile(r"0|-?[1-9][0-9]{0,4095}")
-_DATE_START = re.compile(r"[0-9]{4}-?[0-9]{2}-?[0-9]{2}")
+_KINDS_BY_LOW_BYTE = bytes(each & _KIND_MASK for each in range(256))
+# The key of a text, and the bytes of its exact key that differ from it.
+_CASE_HASH_BYTES = 13
 
 _RANGE = struct.Struct("=QQQ")
 _pack_range = _RANGE.pack
@@ -73,7 +75,8 @@ def encode_value_ranges(field_name: str, values: Sequence[Scalar]) -> bytes:
 
 def encode_spelling_ranges(field_name: str, values: Sequence[Scalar]) -> bytes:
     """Like `encode_value_ranges`, but a text also matches its other spellings."""
-    ranges = np.frombuffer(encode_value_ranges(field_name, values), np.uint64).reshape(-1, 3).copy()
+    all_ranges = np.frombuffer(encode_value_ranges(field_name, values), np.uint64).reshape(-1, 3)
+    ranges: np.ndarray = all_ranges[all_ranges[:, 0] & np.uint64(_KIND_MASK) != _ARRAY_KIND]
     is_text = ranges[:, 0] & np.uint64(_KIND_MASK) == _STRING_KIND
     ranges[is_text, 1] &= ~np.uint64(_SPELLING_MASK)
     ranges[is_text, 2] |= np.uint64(_SPELLING_MASK)
@@ -156,8 +159,34 @@ def select_rows(
     Identifiers count only in `released_fields`, or in every field if that is None.
     """
     visible_fields = None if released_fields is None else _hash_field_names(released_fields)
+    if _has_exact_kind(ranges) and not any(part.get_segment().is_outdated for part in view.parts):
+        ranges = remove_inexact_ranges(ranges)
     selection = native.select_rows(view.get_segments(), ranges, rows.liveness, rows.row_count, visible_fields)
     return selection and create_snapshot(rows, *selection)
+
+
+@lru_cache(maxsize=8)
+def remove_inexact_ranges(ranges: bytes) -> bytes:
+    """Leave only the exact key of each string that has one. Segments and nodes of release 0.2.0 lack those.
+
+    The other key also matches one in 2**24 of the string's other spellings.
+    """
+    all_ranges = list(_RANGE.iter_unpack(ranges))
+    inexact_keys = {
+        (field & ~_KIND_MASK | _STRING_KIND, low & _SPELLING_MASK)
+        for field, low, _ in all_ranges
+        # A list's item has all those bits set.
+        if field & _KIND_MASK == _ARRAY_KIND and low & _SPELLING_MASK != _SPELLING_MASK
+    }
+    return _pack_ranges(
+        (field, low, high)
+        for field, low, high in all_ranges
+        if low != high or (field, low & _SPELLING_MASK) not in inexact_keys
+    )
+
+
+def _has_exact_kind(ranges: bytes) -> bool:
+    return _ARRAY_KIND in ranges[:: _RANGE.size].translate(_KINDS_BY_LOW_BYTE)
 
 
 def list_selecting_clauses(
@@ -221,28 +250,28 @@ def encode_case_ranges(case_ids: Iterable[str]) -> bytes:
 def encode_proven_case_ranges(case_ids: Sequence[str]) -> bytes:
     """Return the ranges for `exclude_cases`, whose keys prove that `get_group` gives one of `case_ids`.
 
-    All spellings of a date share its key, so such a case has a further one. Release 0.2.0 stored none.
+    All spellings of a date share its key, so only its exact key counts. Release 0.2.0 stored none.
     """
     numbers = list(map(int, filter(_CANONICAL_INTEGER.fullmatch, case_ids)))
     ranges = np.frombuffer(encode_value_ranges(CASE_FIELD, [*case_ids, *numbers]), np.uint64).reshape(-1, 3)
-    if not (is_date := ranges[:, 0] & np.uint64(_KIND_MASK) == _DATE_KIND).any():
-        return bytes(ranges)
-    field = _hash_field_name(CASE_FIELD) | _DIGITS_KIND
-    date_hashes = map(_hash_field_name, filter(_DATE_START.match, case_ids))
-    return bytes(ranges[~is_date]) + _pack_ranges((field, each, each) for each in date_hashes)
+    return bytes(ranges[ranges[:, 0] & np.uint64(_KIND_MASK) != _DATE_KIND].tobytes())
 
 
-def hash_text_case(case_id: str) -> int | None:
-    """Return the one key of a case that is neither an integer nor a date, for `encode_hashed_case_ranges`."""
-    field, value, _ = _list_keys(CASE_FIELD, case_id)[0]
-    return value if field & _KIND_MASK == _STRING_KIND and not _CANONICAL_INTEGER.fullmatch(case_id) else None
+def hash_text_case(case_id: str) -> bytes | None:
+    """Return the keys of a case that is neither an integer nor a date, for `encode_hashed_case_ranges`."""
+    (field, value, _), (_, exact_value, _) = _RANGE.iter_unpack(encode_value_ranges(CASE_FIELD, [case_id]))
+    if field & _KIND_MASK != _STRING_KIND or _CANONICAL_INTEGER.fullmatch(case_id):
+        return None
+    return bytes(value.to_bytes(8) + exact_value.to_bytes(8)[:5])
 
 
 def encode_hashed_case_ranges(hashes: bytes) -> bytes:
-    """Like `encode_proven_case_ranges`, for uint64 results of `hash_text_case`."""
-    values = np.sort(np.frombuffer(hashes, np.uint64, len(hashes) // 8))
-    fields = np.full_like(values, _hash_field_name(CASE_FIELD) | _STRING_KIND)
-    return np.column_stack([fields, values, values]).tobytes()
+    """Like `encode_proven_case_ranges`, for concatenated results of `hash_text_case`."""
+    rows = np.frombuffer(hashes, np.uint8, len(hashes) - len(hashes) % _CASE_HASH_BYTES)
+    # The big-endian bytes of both keys, which end alike.
+    values = np.ascontiguousarray(rows.reshape(-1, _CASE_HASH_BYTES)[:, [*range(13), 5, 6, 7]]).view(">u8")
+    fields = np.array([_STRING_KIND, _ARRAY_KIND], np.uint64) | np.uint64(_hash_field_name(CASE_FIELD))
+    return np.stack(np.broadcast_arrays(fields, values, values), axis=-1).astype(np.uint64).tobytes()
 
 
 def exclude_cases(view: TermView, rows: RowSnapshot, case_ranges: bytes) -> RowSnapshot:

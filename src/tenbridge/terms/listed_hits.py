@@ -2,7 +2,6 @@
 
 import base64
 import secrets
-from array import array
 from collections.abc import Iterable, Mapping
 from dataclasses import replace
 
@@ -21,12 +20,12 @@ _CASES_PER_STEP = 2_048
 _HASHES_PREFIX = "\0hashes:"
 
 
-def pack_case_hashes(hashes: Iterable[int]) -> tuple[str, bool]:
+def pack_case_hashes(hashes: Iterable[bytes]) -> tuple[str, bool]:
     """Return one element of `ListedHits.cases` for many results of `hash_text_case`.
 
     Nodes read it from feature level 2 on.
     """
-    return _HASHES_PREFIX + base64.b64encode(array("Q", hashes)).decode(), True
+    return _HASHES_PREFIX + base64.b64encode(b"".join(hashes)).decode(), True
 
 
 def remove_listed_rows(

@@ -30,7 +30,7 @@ from tenbridge.storage.document_store import DocumentReader
 from tenbridge.storage.rows import RowSnapshot
 
 # The number is the format version. Files of another version are deleted and built again.
-FILE_SUFFIX = ".terms7"
+FILE_SUFFIX = ".terms8"
 # This format only lacks some keys, so its files are searched until they have been built again.
 OUTDATED_FILE_SUFFIX = ".terms6"
 # Larger builds cost more per row (journal/term-index.md).

@@ -16,6 +16,7 @@ from tenbridge.protocol.documents import Document
 from tenbridge.protocol.filter_keys import METADATA_PREFIX, SITE_KEY
 from tenbridge.protocol.policy import ShareFilter
 from tenbridge.storage.rows import RowSnapshot, set_bit_range
+from tenbridge.terms.conditions import remove_inexact_ranges
 from tenbridge.terms.filters import encode_filter
 from tenbridge.terms.release import release_document
 from tenbridge.terms.segment import PendingRows, Segment
@@ -98,7 +99,7 @@ def _match_segment(segment: Segment, share_filter: ShareFilter) -> Bitmap:
     start, stop = segment.start >> 3, (segment.stop + 7) >> 3
     bitmap = np.zeros(stop, np.uint8)
     set_bit_range(bitmap, segment.start, segment.stop)
-    for clause in _encode_clauses(share_filter):
+    for clause in _encode_clauses(share_filter, segment.is_outdated):
         if (selection := native.select_rows((segment.content,), clause, bitmap, segment.stop, None)) is None:
             return np.zeros(stop - start, np.uint8)
         bitmap = np.frombuffer(selection[0], np.uint8)
@@ -113,8 +114,9 @@ def _list_field_names(share_filter: ShareFilter) -> frozenset[str]:
 
 
 @lru_cache(maxsize=MAX_CACHED_FILTERS)
-def _encode_clauses(share_filter: ShareFilter) -> tuple[bytes, ...]:
-    return tuple([clause for each in share_filter for clause in encode_filter(msgspec.json.decode(each))])
+def _encode_clauses(share_filter: ShareFilter, is_outdated: bool = False) -> tuple[bytes, ...]:
+    clauses = [clause for each in share_filter for clause in encode_filter(msgspec.json.decode(each))]
+    return tuple(clauses if is_outdated else map(remove_inexact_ranges, clauses))
 
 
 def _limit_cache(cache: dict[ShareFilter, T]) -> dict[ShareFilter, T]:

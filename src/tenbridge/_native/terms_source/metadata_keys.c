@@ -262,20 +262,19 @@ static bool is_case_field(uint64_t field) {
     return field == hash_bytes((Cursor){name, name + sizeof name - 1}) << KIND_BITS;
 }
 
-/* A date is no identifier. A nested string cannot be filtered. Each spelling of a date is another case, and is hashed
- * like a field's name for `encode_proven_case_ranges`. */
+/* A date is no identifier. A nested string cannot be filtered. Each spelling of a date is another case. */
 static void emit_string(MetadataReader *reader, Cursor content, bool is_nested) {
     uint64_t instant, duration = content.end - content.next == DATE_LENGTH ? MICROSECONDS_PER_DAY : 1;
     if (parse_date(content, &instant)) {
         if (!is_nested)
             reader->consume(reader->context, (KeyRange){reader->field | DATE_KIND, instant, instant + duration - 1});
-        if (!is_nested && reader->emits_identifiers && is_case_field(reader->field))
-            emit_point(reader, DIGITS_KIND, hash_bytes(content) << KIND_BITS);
+        if (!is_nested && is_case_field(reader->field)) emit_point(reader, ARRAY_KIND, hash_bytes(content));
         return;
     }
     Span value = unescape_string(reader, content);
     reader->has_failed |= !is_nested && !fold_text(&reader->text, value, reader->table, false);
     if (!is_nested && !reader->has_failed) emit_point(reader, STRING_KIND, hash_string(content, &reader->text));
+    if (!is_nested) emit_point(reader, ARRAY_KIND, hash_bytes(content));
     if (reader->emits_identifiers) emit_identifiers(reader, value, !is_nested);
 }
 

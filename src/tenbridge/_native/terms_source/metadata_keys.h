@@ -18,7 +18,8 @@ typedef struct {
 
 /* Emits the scalars of a compact JSON object that are values of its fields or elements of such arrays.
  * Each is indexed under `low`, and equals the values up to `high`: a date without a time is its whole day.
- * A field that holds an array also emits the value 0 of ARRAY_KIND.
+ * A field that holds an array also emits the value 0 of ARRAY_KIND. A string also emits its *exact key*, a hash of
+ * its bytes, under that kind, because the key of STRING_KIND tells its spellings apart only by the same hash's low 24 bits.
  *
  * With `emits_identifiers`, also emits the identifiers in each field's strings and numbers, at any depth, and
  * for each item of a string that may be a list, a key of ARRAY_KIND with all bits of the spelling mask set. */

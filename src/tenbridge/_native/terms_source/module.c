@@ -11,11 +11,11 @@ static void append_range(void *context, KeyRange range) {
     if (range.field % (1 << KIND_BITS) != ARRAY_KIND) append_bytes(context, &range, sizeof range);
 }
 
-/* A number's last key identifies it, and so replaces the previous one. */
+/* A number's last key identifies it, and so replaces the previous one. A string keeps its exact key. */
 static void append_last_range(void *context, KeyRange range) {
     Buffer *ranges = context;
     if (range.field % (1 << KIND_BITS) == DIGITS_KIND && !ranges->has_failed) ranges->size -= sizeof range;
-    append_range(ranges, range);
+    if (range.field % (1 << KIND_BITS) != ARRAY_KIND || range.low) append_bytes(ranges, &range, sizeof range);
 }
 
 static int compare_ranges(const void *left_range, const void *right_range) {
