@@ -436,6 +436,7 @@ One file per bug, with its cause, fix and test.
 - [Slow training also failed the term statistics](slow-training-fails-statistics.md)
 - [Small faults that testers had only suspected](small-faults-from-leads.md)
 - [A snapshot or restart ended an erasure's wait for a reload](snapshot-ends-reload-wait.md)
+- [Spellings of one string collided in filters, and a share filter leaked them](spellings-collide-in-filters.md)
 - [A case deletion at a stale shard lost a document of another case](stale-case-deletion-loses-moved-document.md)
 - [A reload kept another site's former placement](stale-foreign-placement.md)
 - [A harmless replacement closed the site](stale-min-generation-closes-site.md)

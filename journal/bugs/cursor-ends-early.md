@@ -11,9 +11,9 @@ a date or a large integer, because other cases can share its key, so each page r
 **Fix.**
 
 - A cursor may have 7 MiB, which no longer count toward a search's 1 MiB.
-- Once the consortium has level 2, a case that is no integer or date takes the 8 bytes of its key in the term index.
+- Once the consortium has level 2, a case that is no integer or date takes the 13 bytes of its two keys in the term index.
 - A double groups by its decimal digits, as it is deleted, so the key of any integer proves its case.
-- A date in `case_id` gets a further key for its spelling. Segments of 0.2.0 lack it until they are built again.
+- A date in `case_id` gets an [exact key](spellings-collide-in-filters.md). Segments of 0.2.0 lack it until they are built again.
 
 **Rejected.** A gated field for the keys raised the encoding of every search request from 0.5 to 5 µs, so they travel as a marked element of `ListedHits.cases`.
 Storing a holder once would save 8 bytes, and gateways of 0.2.0 could not read it.

@@ -14,7 +14,7 @@ MAX_TERM_WORDS = 128
 MAX_SUBJECTS = 64
 # The hashes of its names' spellings, which every site receives. A Latin letter takes about 650 bytes.
 MAX_NAME_TABLE_BYTES = 1024 * 1024
-# It has 8 per listed hit and 11 to 30 more per case, twice if the query has an identifier.
+# It has 8 per listed hit and 18 to 38 more per case, twice if the query has an identifier.
 MAX_CURSOR_BYTES = 7 * 1024 * 1024
 MAX_FILTER_FIELDS = 32
 MAX_FILTER_VALUES = 1_000
