@@ -58,8 +58,8 @@ These rules also apply to coordinators.
 | `HEAD` | Works on every `GET` route |
 | TLS handshake; a request's headers | 30 s each |
 | Request body | 16 KiB must arrive every 30 s; otherwise 408 |
-| Response | A client that stops reading is disconnected after 30 s |
+| Response | The client must acknowledge 16 KiB every 30 s |
 | Idle connection | Closed after 300 s |
-| Half-closed connection | After a TCP FIN, complete requests are answered; the first bytes of the response leave early, and a reset cancels the request. TLS `close_notify` ends the connection, and cancels it too. |
+| Half-closed connection | After a TCP FIN, complete requests are answered; the first bytes of the response leave early, and a reset cancels the request. TLS `close_notify` ends the connection, and cancels it too; a read has 1 s to be answered first. |
 | Connections | 4,096 per [gateway process](../docs/internals/search.md#gateway-processes). A further one replaces the one that has waited longest for its client, or is closed if none waits. |
 | Stalled connections | Once their bodies and responses exceed 128 MiB together, the largest are disconnected within about 2 s |

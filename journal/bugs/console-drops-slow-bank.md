@@ -18,3 +18,6 @@ calls that index "not ready".
 The second answer also closed an open holder list, and omitted a second slow bank. Searching only the missing banks would need the gateway's merge in the browser.
 A fix needs a request option that makes the gateway wait. `test_console_sends_one_search_while_a_bank_is_unresponsive` covers the regression, and
 `test_console_waits_for_a_bank_that_was_unresponsive` is an expected failure.
+
+**Second fix.** The console's search sends `Prefer: wait-for-sites`, and the gateway then gives an unresponsive bank the whole timeout. A field in the body would be refused by a gateway of 0.2.0 behind the same address.
+While a bank is silent, each console search takes 5 s; further pages and exports keep the short wait. That test now passes.

@@ -26,3 +26,5 @@ The bound of one scan fixed the batch of eight. But 12 of its 14 failures were 4
 **Open.** Twelve scans of 20,000 reads still overload a node for up to 3 s. Shedding protects a user from one heavier user, but not from several;
 [two wider rules](long-batch-refuses-other-users.md) lost too much capacity. The expected failures are
 `test_scans_of_six_users_do_not_fail_the_scan_of_a_seventh` and `test_long_searches_of_six_users_do_not_refuse_a_seventh` in `tests/search/test_overload.py`.
+
+[A later fix](long-scans-refuse-other-users.md) made those tests pass.

@@ -32,3 +32,7 @@ can be delayed or lost too. `web/tls_transport.py` provides the TLS layer that c
 `close_notify` still cancels. We first probed after it too, but uvloop's `close` discards all data until the server's alert arrives, so it never resets, and its abandoned loads would have continued.
 
 **Tests.** `tests/web/test_half_close.py`.
+
+**Reads after `close_notify`.** A request that changes nothing may outlast its client. So after that alert, a GET or a search has one second to be answered, with the same probes. An asyncio client's abandoned
+search now runs for up to that second. A longer one, and every write, is still cancelled: the table above shows that such a half-close equals asyncio's `close`, byte for byte, and an abandoned write must stop.
+`test_write_is_answered_after_close_notify` in `tests/known_issues/test_refusals.py` is the expected failure.

@@ -21,3 +21,5 @@ batch, and an overdue scan in that queue refuses all later long scans.
 
 **Expected failure.** `test_batch_leaves_half_of_the_capacity_to_another_user` in `tests/search/test_overload.py`. The batch has its own queue and a
 scan in the shared one, so another user can get as little as a quarter of one thread.
+
+[A later fix](long-scans-refuse-other-users.md) made those tests pass.

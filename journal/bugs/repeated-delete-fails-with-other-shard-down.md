@@ -7,6 +7,7 @@ another spelling". The document is deleted.
 
 **Cause.** The lookup of other spellings needs every shard. After its failure, `_report_failed_lookup` treats every absent id as uncertain.
 
-**Not fixed,** and no fix was tried. Exit code 0 would again report success while a padded copy of the id stays in the unavailable shard.
+**No fix is possible.** Take two sites that differ only in the unavailable shard: one holds a padded copy of the id there, or an unmarked chunk of it, and the other does not. The command gets the same responses from both,
+and must not report success at the first. Exempting ids that were stored as given is wrong too, since their chunks can lie in any shard. The error says that the given ids are deleted.
 
-**Test.** `tests/known_issues/test_repeated_delete.py`, an expected failure. It is not strict, because a read that takes over 3 s gives exit code 0.
+**Test.** `tests/known_issues/test_delete_lookup.py`, an expected failure.

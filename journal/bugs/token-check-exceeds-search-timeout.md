@@ -35,5 +35,8 @@ the body, which the server may not request yet. Likewise, a body beyond the budg
 clients without a token use any amount of memory.
 
 **Test.** `test_first_token_check_finds_the_timeout_of_any_body`, `test_handler_gets_the_whole_body_after_a_slow_token_check` and
-`test_100_continue_follows_the_acceptance_of_a_slowly_checked_token`. The expected failures are
-`test_search_that_expects_100_continue_ends_at_its_timeout` and `test_search_beyond_the_prefetch_budget_ends_at_its_timeout`.
+`test_100_continue_follows_the_acceptance_of_a_slowly_checked_token`.
+
+**Fourth fix.** While the timeout is unknown, the check now ends at the default of 1 s, instead of after 2 s. A search with a longer timeout gets that retryable 503 sooner too.
+Refusing after 100 ms would meet every timeout, but fail such clients whenever one replica is slow. The test is `test_search_with_an_unread_body_ends_at_the_default_timeout`,
+and the expected failure `test_search_with_an_unread_body_ends_at_a_shorter_timeout`.

@@ -12,14 +12,22 @@ from msgspec.structs import replace
 from tenbridge import executor
 from tenbridge.clock import read_clock
 from tenbridge.encoder.process import CONCURRENT_CALL_COUNT
-from tenbridge.errors import DeadlineExceededError, InsufficientCoverageError, OverloadedError
+from tenbridge.errors import (
+    DeadlineExceededError,
+    InsufficientCoverageError,
+    OverloadedError,
+    UnreachableError,
+)
 from tenbridge.executor import Job, ScanExecutor
 from tenbridge.gateway.search import engine, queries
 from tenbridge.gateway.search.admission import MIN_BURST_LIMIT, MIN_LIMIT, MIN_LONG_LIMIT, AdmissionController
 from tenbridge.gateway.search.encoding import QueryEncoding
+from tenbridge.node.search.short_scans import ShortScanPool
 from tenbridge.protocol.search import CostClass
 from tenbridge.web.server import MAX_CONNECTIONS
+from tests.known_issues.support import KnownIssueError, detect_known_issue
 from tests.search.test_engine import FakeEncoder, Gateway
+from tests.search.test_node_search import Node, use_scan_pool
 from tests.support.async_waiting import wait_until
 
 
@@ -304,6 +312,43 @@ def test_sites_get_equal_shares_whatever_their_number_of_users(monkeypatch):
     results = simulate_scans(monkeypatch, [index / 40 for index in range(400)], users=users, sites=sites)
     answered_users = [result for result, _ in results if isinstance(result, bytes)]
     assert 0.4 <= answered_users.count(b"single") / len(answered_users) <= 0.6
+
+
+@pytest.mark.xfail(reason="the margin is at most 50 ms", raises=KnownIssueError, strict=True)
+def test_gateway_without_cpu_at_the_deadline_answers_in_time(indexed_shards):
+    async def run_search():
+        gateway = Gateway(indexed_shards)
+        gateway.scripted_replies["site-03"] = None
+        search = asyncio.create_task(gateway.search(timeout_ms=5_000))
+        await wait_until(lambda: gateway.list_requests("site-03"))
+        # This blocks the event loop, as saturated cores do.
+        time.sleep(5)
+        return await search
+
+    response = asyncio.run(run_search())
+    with detect_known_issue():
+        assert response.took_ms <= 5_000
+
+
+@pytest.mark.xfail(reason="a scan may wait for a quarter of its timeout", raises=KnownIssueError, strict=True)
+def test_last_node_of_a_set_serves_a_backlog_that_fits_in_the_timeout(indexed_shards, monkeypatch):
+    def submit_behind_backlog(pool, scan, request, expected_s, max_wait_s, *arguments):
+        return (
+            None if max_wait_s < 15 else submit_scan(pool, scan, request, expected_s, max_wait_s, *arguments)
+        )
+
+    async def run_search():
+        node = Node(indexed_shards, 2)
+        node.peer_failure = UnreachableError("down")
+        return await node.start_search(timeout_s=30).future
+
+    submit_scan = ShortScanPool.submit_scan
+    monkeypatch.setattr(ShortScanPool, "submit_scan", submit_behind_backlog)
+    use_scan_pool(monkeypatch)
+    reply = asyncio.run(run_search())
+    assert reply.failure in (None, "overloaded")
+    with detect_known_issue():
+        assert reply.failure is None
 
 
 class StalledEncoder:

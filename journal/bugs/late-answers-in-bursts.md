@@ -1,0 +1,39 @@
+# A gateway answered a burst after its timeout (partly open)
+
+**Found by** the fault check on saturated cores (seeds 26, 27, 35 and 802, and the short runs), and by a tester's burst of 250 batches.
+
+| Cause | Fix |
+|---|---|
+| The timeout started when the event loop read a request, however long it had been in the kernel. | It starts at the kernel's timestamp. A wait above 15 ms counts as congestion, so such a search gets 429 if it has lost too much. |
+| Each search of a refused batch got a task. | Only admitted searches get one. |
+| A search was sent if congestion had taken up to half of its time, but its replies and response need about twice the turns. | The limit is a third. |
+| A lagging gateway gave up on an unneeded site four turns early, and after three quarters of the time at the earliest. The audit record needs four more. | Eight turns, and half of the time |
+| The wait for the audit record ended before its write had begun. | [Separately](lagging-gateway-withholds-responses.md) |
+
+## Measurements
+
+The machine had a load average of 55 to 110 on 32 cores. A client with prepared requests and blocking sockets sent 250 batches of 64 searches with `timeout_ms=300`, three times per build:
+
+| | Slowest response, ms | Late | 503 "the disk is too slow" |
+|---|---|---|---|
+| Before | 512, 500, 453 | 250, 250, 250 | 200, 165, 162 |
+| After | 209, 346, 189 | 0, 152, 0 | 0 |
+
+The same client sent the fault check's burst eight times to each of three consortia in turn, with one site paused and ten busy loops on their four cores:
+
+| | Answered | Late, or failed after half of the timeout |
+|---|---|---|
+| Before | 3,502 | 420 |
+| With the first two rows and the last | 3,462 | 99 |
+| With all | 3,543 | 0 |
+
+The third and fourth rows were not measured apart. Without a paused site or the loops, all rows cost 2% of a burst's answers.
+
+**Cost.** While its loop lags, a gateway lists a slow site that it does not need as missing up to a quarter of the timeout sooner.
+
+**Rejected.** Replacing a late answer by 429 would satisfy the check, and help no user. One 429 for a whole batch would be cheaper, but changes the API.
+
+**Open.** A refused batch still takes about 0.6 ms, so enough of them exceed any timeout. And a process that gets no CPU time at a deadline answers late:
+`test_gateway_without_cpu_at_the_deadline_answers_in_time` in `tests/search/test_overload.py` is the expected failure. It replaces one that timed a burst, and passed or failed with the machine's load.
+
+**Tests.** `tests/web/test_bursts.py` and `tests/search/test_turns.py`.
