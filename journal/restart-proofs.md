@@ -45,8 +45,12 @@ All this needs feature level 2: after a downgrade, an earlier release would leav
 ## Checks
 
 `shard_log_stop_records.py` adds both kinds of restart to the membership simulation, with sites of up to six nodes, and old disks that often hold a record. A gateway runs the code of a node without a replica, which stands for it there.
-Seeds 0 to 6,399 passed. They confirmed 24,852 records, omitted a silent voter 7,109 times, and damaged a disk about 49,000 times.
+Its first version passed 6,400 seeds, but proved little: a record that needs no confirmation passed 300 of them too. So three seeds in seven now replay a record on purpose, with random delays and cut links.
+Of 180 such seeds, 71 fail without the confirmation, and 7 if either voter suffices. The three other mutations of the tokens fail none.
+Seeds 0 to 6,999 pass. They replayed 8,867 records, confirmed 15,315, and omitted a silent voter 4,491 times.
 `test_stop_records.py` has a scenario for each rule and each unsafe option, which loses a write only with the mutation.
+
+On processes, two runs of `python -m tests.faults deaths` with three sites killed 30 nodes during resizes. No checker found a violation. Every shard had three serving voters, and the moves had ended, after at most 80 s.
 
 ## Cost
 

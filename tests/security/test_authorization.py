@@ -124,6 +124,7 @@ NODE_METHODS = {
         list_file_documents count_private_documents link_chunks delete_legacy_chunks
         find_chunk_ids list_case_documents read_documents search_site_bulk read_rows await_retirement
         get_search_counters get_site_status gateway_heartbeat adopt_record read_model
+        relay_model_chunk exchange_tokens
         adopt_sharing_rules
         read_policy describe_policy commit_admin_action read_tokens read_wall_time verify_site_id read_audit
         cancel_command decide_unless_cancelled

@@ -4,8 +4,9 @@ import secrets
 from contextlib import suppress
 
 from tenbridge.errors import UnsupportedMethodError
-from tenbridge.replication.messages import TokenReply
-from tenbridge.replication.stop_records import EXCHANGE_TOKENS, TOKEN_EXCHANGE_WAIT_S, RestartTokens
+from tenbridge.protocol.restart_tokens import EXCHANGE_TOKENS, TOKEN_EXCHANGE_WAIT_S
+from tenbridge.replication.messages import TokenReply, TokenRequest, decode_messages, encode_messages
+from tenbridge.replication.stop_records import RestartTokens
 from tenbridge.service import FALLBACK_INTERVAL_S, TaskSet
 from tenbridge.transport.network import Peer, SiteClient
 
@@ -20,7 +21,10 @@ def start_token_exchanges(site: SiteClient, name: str, tasks: TaskSet) -> None:
             replies: list[TokenReply] = []
             with suppress(UnsupportedMethodError):
                 while True:
-                    requests = await peer.call(EXCHANGE_TOKENS, replies, 2 * TOKEN_EXCHANGE_WAIT_S)
+                    payload = await peer.call(
+                        EXCHANGE_TOKENS, encode_messages(replies), 2 * TOKEN_EXCHANGE_WAIT_S
+                    )
+                    requests = [each for each in decode_messages(payload) if isinstance(each, TokenRequest)]
                     for group in {request.group for request in requests} - issuers.keys():
                         issuers[group] = RestartTokens(group, name, secrets.randbits(62))
                     answers = (issuers[each.group].answer_request(peer.name, each) for each in requests)

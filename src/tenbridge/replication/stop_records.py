@@ -10,17 +10,9 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from tenbridge.protocol.configuration import Configuration
-from tenbridge.protocol.method import Caller, Method
 from tenbridge.replication.messages import Outbox, Position, TokenReply, TokenRequest
 
 NO_TOKEN = 0
-
-# A node cannot call a gateway. So the gateway's call has the replies, and the node answers with requests:
-# at once if it has no token yet or is stopping, and otherwise after this time.
-TOKEN_EXCHANGE_WAIT_S = 5.0
-EXCHANGE_TOKENS = Method(
-    "exchange_tokens", list[TokenReply], list[TokenRequest], Caller.OWN_GATEWAY, since_level=2
-)
 
 
 class IssuedToken(Struct, frozen=True):

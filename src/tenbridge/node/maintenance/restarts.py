@@ -16,6 +16,7 @@ from tenbridge.files import sync_path
 from tenbridge.node.state.shards import LocalShards
 from tenbridge.protocol.method import Identity
 from tenbridge.protocol.placement import MOVABLE_REPLICA_COUNT
+from tenbridge.protocol.restart_tokens import EXCHANGE_TOKENS, TOKEN_EXCHANGE_WAIT_S
 from tenbridge.protocol.search import (
     PING_SEARCH,
     SEARCH_SHARDS,
@@ -23,8 +24,8 @@ from tenbridge.protocol.search import (
     SEARCH_SITE,
     SEARCH_SITE_BULK,
 )
-from tenbridge.replication.messages import TokenReply, TokenRequest, encode_messages
-from tenbridge.replication.stop_records import EXCHANGE_TOKENS, TOKEN_EXCHANGE_WAIT_S, StopRecord
+from tenbridge.replication.messages import TokenReply, decode_messages, encode_messages
+from tenbridge.replication.stop_records import StopRecord
 from tenbridge.storage.feature_level import FeatureLevelFile
 from tenbridge.storage.state_file import StateFile
 from tenbridge.transport.network import Network
@@ -79,9 +80,8 @@ class NodeRestart:
         for shard in self._previous_records.keys() & shards.replicas.keys():
             shards.replicas[shard].log.core.restore_stop_record(self._previous_records[shard])
 
-    async def _exchange_tokens(
-        self, shards: LocalShards, caller: Identity, replies: list[TokenReply]
-    ) -> list[TokenRequest]:
+    async def _exchange_tokens(self, shards: LocalShards, caller: Identity, payload: bytes) -> bytes:
+        replies = [message for message in decode_messages(payload) if isinstance(message, TokenReply)]
         shards.host.receive(caller.name, encode_messages(replies))
         if replies or not shards.replicas:
             self._waiting_gateways[caller.name] = event = asyncio.Event()
@@ -91,7 +91,7 @@ class NodeRestart:
             finally:
                 if self._waiting_gateways.get(caller.name) is event:
                     del self._waiting_gateways[caller.name]
-        return [replica.log.core.tokens.create_request() for replica in shards.replicas.values()]
+        return encode_messages([each.log.core.tokens.create_request() for each in shards.replicas.values()])
 
     def request_end(self) -> None:
         """End the services for a restart or after a failure, without a signal."""
