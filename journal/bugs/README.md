@@ -152,12 +152,14 @@ One file per bug, with its cause, fix and test.
 - [A short memory shortage stopped a site's phrase searches](failed-thread-start-stops-scans.md)
 - [Responses below 16 MiB got `limit_exceeded`](false-size-errors.md)
 - [A token creation at a gateway with a fast clock deleted valid tokens](fast-clock-deletes-tokens.md)
+- [The fault check counted its own delays against the gateway](fault-check-counts-its-own-delays.md)
 - [The order of file names shares a private row](file-name-order-shares-row.md)
 - [A filter missed an equal value without a notice](filter-misses-equal-value.md)
 - [A list or operator in a filter value gave a plain "no match"](filter-value-list-without-notice.md)
 - [Filtered searches queued ahead of admission](filtered-burst.md)
 - [A bulk put applied a line after its 409](final-error-precedes-other-lines.md)
 - [The finalisation deleted legacy chunks, and kept deleted ones](finalisation-deletes-legacy-chunks.md)
+- [A connection's first search waited for hundreds of other handshakes](first-request-waits-for-handshakes.md)
 - [The first restored site cannot reopen after a loss of the registry](first-restored-site-cannot-reopen.md)
 - [The round after a first load raced with tests](first-round-races-tests.md)
 - [A shard that was lost just after its first writes counted as new](first-write-precedes-site-id.md)
@@ -182,6 +184,7 @@ One file per bug, with its cause, fix and test.
 - [A request on a half-closed connection gets no response](half-closed-connection.md)
 - [`healthy` is true while the audit log refuses every search](healthy-despite-failing-audit-log.md)
 - [Status was healthy while every search failed](healthy-while-searches-fail.md)
+- [Hedges turned a pause beside a dead node into misses (partly open)](hedges-starve-busiest-bank.md)
 - [Text that a file's viewer hides was shared](hidden-content-is-shared.md)
 - [Documents that a share filter hides trained the shared model](hidden-documents-train-the-model.md)
 - [A hung disk at a gateway or the leading coordinator stopped new versions](hung-disk-blocks-versions.md)
@@ -209,10 +212,12 @@ One file per bug, with its cause, fix and test.
 - [A deleted document was reported as kept](kept-document-is-deleted.md)
 - [A killed worker left its link directory](killed-worker-leaves-link-directory.md)
 - [One hung disk delayed every barrier by a lease](lagging-follower-delays-barriers.md)
+- [A lagging gateway withheld responses with "the disk is too slow"](lagging-gateway-withholds-responses.md)
 - [A large audit block could not be exported](large-audit-block-is-not-exported.md)
 - [The term index of large documents was never saved](large-documents-term-index-not-saved.md)
 - [A case whose id was a large double survived its deletion](large-float-case-is-not-deleted.md)
 - [A large write was sent to the followers again and again, and found a new leader late](large-writes-are-resent.md)
+- [A gateway answered a burst after its timeout (partly open)](late-answers-in-bursts.md)
 - [A failed operation takes effect after an unequal restore](late-bank-commits-failed-operation.md)
 - [Unanswered feedback, watch changes and decisions could apply late, and the console sent some requests twice](late-feedback-watch-or-decision.md)
 - [A surviving gateway that started late kept a lost model](late-gateway-keeps-lost-model.md)
@@ -235,6 +240,7 @@ One file per bug, with its cause, fix and test.
 - [A long document could not be saved under a transformer](long-document-is-never-saved.md)
 - [A rejected long row made a valid row private](long-row-hides-unrelated-row.md)
 - [A long row with an unknown flag leaves its earlier version shared (open)](long-row-with-unknown-flag-shares-earlier-row.md)
+- [Long searches refused other users' searches (partly open)](long-scans-refuse-other-users.md)
 - [Overload by long searches was not shed](long-search-overload.md)
 - [A shard that started a generation did not always close its site](loss-hidden-by-older-record.md)
 - [The loss mark outlasts the catch-up](loss-mark-outlasts-catch-up.md)
@@ -402,6 +408,7 @@ One file per bug, with its cause, fix and test.
 - [A record with `source: "row"` survived the deletion of its case](row-source-survives-case-deletion.md)
 - [A running restore scattered the chunks of long records](running-restore-scatters-chunks.md)
 - [`screen` cleared rows that it had not searched as meant](screen-clears-unsearched-rows.md)
+- [A screened refusal trusted a revoked token, and could precede its audit record](screened-refusal-skips-checks.md)
 - [Five faults of the SDK's calls](sdk-small-faults.md)
 - [`search_batch` stayed at an isolated gateway](search-batch-does-not-fail-over.md)
 - [`search_batch` gave up at once on `overloaded`](search-batch-retries-without-backoff.md)
@@ -432,6 +439,7 @@ One file per bug, with its cause, fix and test.
 - [A slow follower stalls its shards when another node stops (open)](slow-follower-stalls-failover.md)
 - [One slow disk at a leader stopped its site](slow-leader-disk.md)
 - [One slow node throttled bulk loads](slow-node-throttles-bulk-loads.md)
+- [Clients that read slowly were disconnected as stalled](slow-readers-are-disconnected.md)
 - [Search bodies had no memory bound](slow-search-bodies.md)
 - [Slow training also failed the term statistics](slow-training-fails-statistics.md)
 - [Small faults that testers had only suspected](small-faults-from-leads.md)
@@ -481,6 +489,7 @@ One file per bug, with its cause, fix and test.
 - [Valid rows no longer loaded](valid-rows-no-longer-load.md)
 - [Two invalid bodies got 500](validation-error-gives-500.md)
 - [The vocabulary dropped words that every bank holds](vocabulary-drops-shared-words.md)
+- [One user's waiting searches filled a gateway's connections](waiting-searches-fill-connections.md)
 - [Refused, broad and retried creations of watches had side effects](watch-creation-faults.md)
 - [Watches judged earlier writes under the current policy](watch-misjudges-policy-changes.md)
 - [Watches and webhooks stopped unnoticed](watch-stops-unnoticed.md)
