@@ -62,6 +62,6 @@ The shard pauses from the death until 0.9 s after the start.
 - **A crash within 15 s of another replica's death.** A and B commit an entry, A dies, and B's host returns to a snapshot from just before it. B and C, and every file of theirs, are then as if the entry had
   never existed. Only a third machine that learns of each commit could tell, which is a third acknowledgement.
 - **A death during a restart, or before two at once, if the witness stops too** or there is none. A gateway on the dead voter's host is such a case. The rejected options above are the alternatives.
-- **The death of one of two voters, although the demoted replica is back.** We let the surviving leader promote the learner by itself: `promote_learner_without_a_quorum`. One old disk then loses a write.
+- **The death of one of two voters, although the demoted replica is back.** A tester kept a site down in this way, with a reboot of 20 s and one death. We let the surviving leader, which had never stopped, promote the learner by itself: `promote_learner_without_a_quorum`. One old disk then loses a write.
   The other voter was only cut off, and returns when the leader's disk is rolled back. Both then see what they see after a crash beside a dead learner, from which they must recover: that is the purpose of the demotion.
-  So each such recovery would have to ask a fourth node, with a durable promise for a shard that it does not host. That node's absence would then stop the shard instead, so it was not built.
+  So each such recovery would have to ask a fourth node, with a durable promise for a shard that it does not host. That was designed but not built: the node's absence would then block those recoveries, and its disk never catches up, so its rollback would count as a fault for ever.

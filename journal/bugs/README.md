@@ -124,6 +124,7 @@ One file per bug, with its cause, fix and test.
 - [After a restore at new addresses, the former hosts answered other banks](earlier-site-serves-after-restore.md)
 - [A chunk without its marker escaped the private flag](edited-chunk-escapes-private-flag.md)
 - [An edited chunk stayed shared without a report](edited-chunk-stays-shared.md)
+- [Each election in shard 0 postponed a spare](elections-postpone-spare.md)
 - [An emptied site told analysts that saved documents did not exist](emptied-site-answers-not-found.md)
 - [An emptied site counted as covered](emptied-site-counts-as-covered.md)
 - [An empty `--url` selected another server](empty-url-selects-other-server.md)

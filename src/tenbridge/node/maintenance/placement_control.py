@@ -44,7 +44,7 @@ class PlacementController:
         self._follower = follower
         self._shards = shards
         self._repair_delay_s = network.consortium.settings.repair_delay_s
-        # When each silent node first failed to answer this leader.
+        # When each silent node first failed to answer. Followers track it too, for the next election.
         self._silence_start_times: dict[str, float] = {}
         network.register(RESIZE_SITE, self._resize_site)
         network.register(RESIZE_SITE_ONCE, self._resize_site_once)
@@ -61,7 +61,7 @@ class PlacementController:
 
     async def _advance_moves(self) -> None:
         replica = self._shards.get_replica(0)
-        if not replica.log.is_leader or not self._has_work():
+        if not (replica.log.is_leader or replica.log.is_caught_up) or not self._has_work():
             self._silence_start_times = {}
             return
         placement = self._site.placement
@@ -72,6 +72,8 @@ class PlacementController:
             for node in placement.nodes
             if node.name not in reports
         }
+        if not replica.log.is_leader:
+            return
         if any(report.revision != placement.revision for report in reports.values()):
             self._announce_placement()
         if any(report.revision > placement.revision for report in reports.values()):
