@@ -60,7 +60,10 @@ A lead was run unless it says "read". "Fixed earlier" with a test's name means t
 | Moving a node needs a restart; `etcdctl` needs the kit's certificate; no page installs only the command or removes a gateway; `benchmarks` needs a clone | The manual now says so (read) |
 | No alert for a failing webhook; an idle gateway lacks OIDC keys | Fixed earlier (read): `WebhookFailing`, [the keys](bugs/idle-process-lacks-oidc-keys.md) |
 | A watch of a bank that has left stays `current`; a webhook's password outside Latin-1 | Fixed earlier (read) |
-| A webhook's `%2F` and `HTTPS_PROXY`; a watch's exclusion per chunk; the delay of a joining bank | Still showed (the first by a run), and went to the work on [watches](watches.md), as did the other leads on them |
+| A webhook's `%2F` and `HTTPS_PROXY`; a watch's exclusion per chunk; the delay of a joining bank | Still showed (the first by a run), and went to the work on [watches](watches.md) |
+| A poller that is cut off; a late reply's offset; a long match; a baseline that holds its matches; a joining bank's older documents | Fixed earlier (read): [clocks and history](watch-clocks-and-history.md), [the poller](bugs/watch-stops-unnoticed.md) |
+| A restore imports no put times; a share filter hides an old match | Open (read): the known issues of watches |
+| Consecutive baselines rewind a lane; a step indexes up to 16 rows again | The code is unchanged (read). They only delay events, and were not run. |
 
 ## Servers
 

@@ -390,7 +390,7 @@ One file per bug, with its cause, fix and test.
 - [A reused idempotency key got 200 without effect](reused-key-is-acknowledged-without-effect.md)
 - [A plan that was installed twice admitted an earlier disk](reused-plan.md)
 - [A reused revision released unreviewed text](reused-revision.md)
-- [Two ways in which a revived record escaped the reopening's check](revived-record-escapes-the-reopening.md)
+- [A revived record escaped the reopening's check](revived-record-escapes-the-reopening.md)
 - [After 5,000 revocations, a restore made revoked tokens valid](revocations-are-displaced.md)
 - [A revoked token completed a request that was already open](revoked-token-completes-open-request.md)
 - [A revoked token received a response that had waited for the audit log](revoked-token-reads-after-audit-wait.md)

@@ -12,6 +12,7 @@
 | An embedded table of `Yes` and `No` shared its private rows | Plain headers were taken for a form | A form's cells are pairs, with `Private` as a value. Any other header counts, and so does a column that is mostly flags. |
 
 Files that LibreOffice wrote with a black rectangle gave those results as DOCX, XLSX and PDF.
+Of 203 files from the test suites of pdfplumber, mammoth and calamine, none is newly rejected. One lost a dot, and one 16 of 13,129 words: white chart labels, which extended beyond their bar on the page that was viewed.
 
 **Rejected.**
 

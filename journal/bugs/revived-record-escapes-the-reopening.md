@@ -1,11 +1,12 @@
-# Two ways in which a revived record escaped the reopening's check
+# A revived record escaped the reopening's check
 
-**Found by** a tester, in the code. The tests are in `tests/backup/test_revived_items.py`.
+**Found by** testers, in the code. The tests are in `tests/backup/test_revived_items.py`.
 
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
 | A put with `if_exists: true` succeeded on a deleted record that a restore had brought back, and the site then reopened with it | A put settles a lost delete, and its condition was decided on the revived state | While a loss has closed the site, such a put gets a retryable 503 | `test_put_for_an_existing_record_does_not_adopt_a_revived_one` |
 | A reopening with `--accept-revived` was refused for a further loss, but had already accepted that loss's items | They were forgotten before the closure's id was compared | An outdated id accepts nothing | `test_refused_reopening_accepts_no_revived_item` |
+| A reopening without `if_closure_id` could commit after a loss that followed its check | The check and the change were not tied | The gateway adds the id of the closure that it checked | `test_reopening_does_not_apply_to_a_loss_that_follows_its_check` |
 
 **Rejected.** Accepting after the reopening has committed: gateways answer these checks only while the site is closed. A 409 for the put: its caller would take the record for deleted, and drop a valid update.
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+from contextlib import nullcontext, suppress
 from types import SimpleNamespace
 from unittest.mock import Mock
 
@@ -9,10 +10,11 @@ from tenbridge.audit import copying
 from tenbridge.audit.chain import list_files, read_file_id
 from tenbridge.audit.copy_store import CopyStore
 from tenbridge.audit.copying import AuditCopier
-from tenbridge.errors import UnavailableError
+from tenbridge.cli import audit as audit_commands
+from tenbridge.errors import DeadlineExceededError, UnavailableError
 from tenbridge.node.maintenance.audit_copies import MAX_MISSED_SYNC_COUNT, AuditCopyService
 from tenbridge.protocol import audit_copies as methods
-from tenbridge.protocol.admin_api import AuditQuery
+from tenbridge.protocol.admin_api import AuditPage, AuditQuery
 from tenbridge.protocol.audit_copies import CopyList, CopyPart, RecoveredQuery
 from tests.audit.support import open_log, write_blocks
 
@@ -117,3 +119,37 @@ def test_block_of_any_size_is_streamed(tmp_path):
 
     holder = Holder(tmp_path / "holder")
     asyncio.run(write_large_block())
+
+
+def test_file_is_copied_over_a_link_on_which_a_whole_part_times_out(tmp_path):
+    class SlowHolder(Holder):
+        async def call(self, method, request, timeout_s):
+            if method is methods.EXTEND_AUDIT_COPY and len(request.content) > copying.PART_BYTES // 10:
+                raise DeadlineExceededError("the link is slow")
+            return await super().call(method, request, timeout_s)
+
+    async def copy_file():
+        audit, run_check = await start_copier(tmp_path / "log", [holder])
+        audit.record_event("test", None, None, content=os.urandom(copying.PART_BYTES))
+        for _ in range(50):
+            with suppress(UnavailableError):
+                await run_check()
+        assert list(holder.store.list_copies(OWNER)[0].values()) == [audit.last_block.end_offset]
+
+    holder = SlowHolder(tmp_path / "holder")
+    asyncio.run(copy_file())
+
+
+def test_export_reads_the_nodes_through_a_gateway_that_knows_recovered_logs(monkeypatch):
+    def create_client(url, *_, **__):
+        def query_audit(include_nodes, **_):
+            node_readers.extend([url] * include_nodes)
+            return AuditPage(records=[], cursor=None, problems={}, gateway=url.removeprefix("former"))
+
+        return nullcontext(SimpleNamespace(query_audit=query_audit))
+
+    node_readers, connection = [], Mock()
+    connection.get_gateway_endpoint.return_value.urls = ["former", "upgraded"]
+    monkeypatch.setattr("tenbridge.client.Client", create_client)
+    list(audit_commands._read_site(connection, AuditQuery(), {}))
+    assert node_readers == ["upgraded"]

@@ -3,13 +3,18 @@
 import asyncio
 import sqlite3
 from contextlib import closing, suppress
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
 from tenbridge.client import Client
 from tenbridge.errors import AuthenticationError, ConflictError, UnavailableError
 from tenbridge.gateway.removal_file import RemovalFile
+from tenbridge.gateway.routes.administration import AdminRoutes
+from tenbridge.protocol.admin_api import PolicyChange
+from tenbridge.protocol.administration import PolicyUpdate
+from tenbridge.protocol.data_loss import DataLoss
+from tenbridge.storage.access_state import AccessState
 from tests.backup.test_generations import GATEWAY, copy_disk
 from tests.backup.test_running_restore import (
     NODE,
@@ -274,3 +279,14 @@ def test_put_for_an_existing_record_does_not_adopt_a_revived_one(cluster, tmp_pa
     with pytest.raises(UnavailableError):
         cluster.create_client(role="loader", write_retry_timeout_s=0).put_documents([line])
     assert list_revived_items(admin) == {"deleted": "deleted"}
+
+
+@pytest.mark.parametrize("is_closed", [False, True])
+def test_reopening_does_not_apply_to_a_loss_that_follows_its_check(is_closed):
+    state = AccessState()
+    if is_closed:
+        state.close_site(DataLoss("a loss", "first"), 1)
+    routes = AsyncMock(**{"_read_policy.return_value": state.policy})
+    change = asyncio.run(AdminRoutes._check_reopening(routes, PolicyChange(reopen=True)))
+    state.close_site(DataLoss("a loss", "second"), 2)
+    assert state.apply_action(PolicyUpdate(change, [])).refusal and state.policy.closed_reason

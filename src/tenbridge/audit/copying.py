@@ -25,7 +25,7 @@ from tenbridge.audit.copy_store import find_lost_files, get_file_name
 from tenbridge.audit.log import AuditLog
 from tenbridge.audit.retention import is_deleted_by_retention
 from tenbridge.clock import read_clock
-from tenbridge.errors import TenbridgeError, UnavailableError, UnsupportedMethodError
+from tenbridge.errors import DeadlineExceededError, TenbridgeError, UnavailableError, UnsupportedMethodError
 from tenbridge.protocol import audit_copies as methods
 from tenbridge.protocol.audit_copies import ORIGIN_SEPARATOR, CopyList, CopyPart, CopyRelease
 from tenbridge.protocol.method import Empty
@@ -46,6 +46,8 @@ RECOVERY_WAIT_S, RECOVERY_POLL_INTERVAL_S = 5.0, 0.05
 MAX_HOLDER_SILENCE_S = 300.0
 # A transfer's size, and the pause after it. Together they allow 50 MB/s.
 PART_BYTES, PART_PAUSE_S = 1 << 20, 0.02
+# On a slow link, parts shrink until one fits in its timeout.
+MIN_PART_BYTES = 1 << 14
 
 
 class AuditCopier:
@@ -59,6 +61,7 @@ class AuditCopier:
         self._backlog: list[WrittenBlock] | None = None
         self._listings: dict[Peer, tuple[float, CopyList]] = {}
         self._ranked_peers: list[Peer] = []
+        self._part_bytes = PART_BYTES
         self._sync_time = -math.inf
         self._wake_event = asyncio.Event()
         # By node that has answered: the ids of its copies with blocks that this process has lost.
@@ -225,15 +228,20 @@ class AuditCopier:
         listing = self._listings[peer][1]
         offset, is_exposed = listing.sizes.get(file_id, 0), file_id in listing.exposed_ids
         while offset < size or is_exposed:
-            byte_count = min(max(size - offset, 0), PART_BYTES)
+            byte_count = min(max(size - offset, 0), self._part_bytes)
             content = await asyncio.to_thread(_read_part, self._directory, file_id, offset, byte_count)
+            start_time = read_clock()
             try:
                 new_offset = await peer.call(
                     methods.EXTEND_AUDIT_COPY, CopyPart(file_id, offset, content), CALL_TIMEOUT_S
                 )
             except TenbridgeError as error:
                 logger.debug("%s took no copy of the audit log: %s", peer.name, error)
+                if isinstance(error, DeadlineExceededError):
+                    self._part_bytes = max(self._part_bytes // 4, MIN_PART_BYTES)
                 return False
+            if read_clock() - start_time < CALL_TIMEOUT_S / 8:
+                self._part_bytes = min(2 * self._part_bytes, PART_BYTES)
             if new_offset < offset + byte_count:
                 return False
             offset, is_exposed = new_offset, False

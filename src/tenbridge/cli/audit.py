@@ -151,14 +151,19 @@ def _read_site(
     include_nodes = True
     read_gateways: set[str] = set()
     known_gateways: set[str] = set()
-    for url in endpoint.urls[1:]:
+    former_release_urls = set()
+    for url in endpoint.urls if len(endpoint.urls) > 1 else ():
         # A gateway that has lost its log answers once the nodes serve it, which must precede their reading.
         with (
             Client(url, endpoint.token, endpoint.ca_file, read_retry_timeout_s=0) as client,
             suppress(UnavailableError),
         ):
-            _merge_problems(problems, client.query_audit(limit=1, include_nodes=False).problems)
-    for url in endpoint.urls:
+            page = client.query_audit(limit=1, include_nodes=False)
+            _merge_problems(problems, page.problems)
+            if not page.gateway:
+                former_release_urls.add(url)
+    # A gateway of release 0.2.0 would omit the logs that the nodes have recovered.
+    for url in sorted(endpoint.urls, key=former_release_urls.__contains__):
         arguments: dict[str, Any] = msgspec.structs.asdict(query) | {"include_nodes": include_nodes}
         with Client(url, endpoint.token, endpoint.ca_file) as client:
             while True:

@@ -155,10 +155,8 @@ class AdminRoutes:
         if "excluded_terms" in recorded:
             recorded["excluded_term_count"] = len(recorded.pop("excluded_terms"))
         await self._record_change("policy_change", request, is_deferrable=is_deferrable, change=recorded)
-        if change.reopen and (policy := await self._read_policy()).closed_reason:
-            # A further loss has revived items that the administrator has not seen, and refuses the change.
-            is_reviewed = change.if_closure_id in (None, policy.closure_revision)
-            await self._require_repeated_removals(change.accept_revived and is_reviewed)
+        if change.reopen:
+            change = await self._check_reopening(change)
         change = msgspec.structs.replace(change, accept_revived=False)
         outcome = await self._commit_action(write, PolicyUpdate(change, self._network.list_foreign_sites()))
         await self._save_policy_copy()
@@ -167,6 +165,16 @@ class AdminRoutes:
         if change.send_terms is not msgspec.UNSET:
             await asyncio.sleep(PROPAGATION_DELAY_S)
         return create_json_response(outcome.policy)
+
+    async def _check_reopening(self, change: PolicyChange) -> PolicyChange:
+        """Return `change` for the present closure only, because a further loss may revive other items."""
+        policy = await self._read_policy()
+        if change.if_closure_id is None:
+            change = msgspec.structs.replace(change, if_closure_id=policy.closure_revision)
+        if policy.closed_reason:
+            is_reviewed = change.if_closure_id == policy.closure_revision
+            await self._require_repeated_removals(change.accept_revived and is_reviewed)
+        return change
 
     async def _require_repeated_removals(self, accept_revived: bool) -> None:
         # The copy has the revocations, which must apply before the suspension of the tokens ends.
