@@ -8,6 +8,7 @@ from tenbridge.placement.layout import place_shards
 from tenbridge.placement.planning import assign_targets, plan_step, request_resize
 from tenbridge.placement.progress import describe_placement
 from tenbridge.protocol.placement import (
+    ReplicaReport,
     create_placement,
 )
 from tests.placement.site_model import REPAIR_DELAY_S, SHARD_COUNT, SiteModel, create_entry, create_request
@@ -155,3 +156,14 @@ def test_invalid_resize_is_refused(request_):
 def test_site_with_two_replicas_cannot_be_resized():
     with pytest.raises(ConflictError, match="replica_count=3"):
         request_resize(create_placement(create_entry(2, replica_count=2)), create_request(range(4)))
+
+
+def test_blockers_name_what_a_voter_lacks():
+    site = SiteModel(0, 3)
+    site.resize(range(6))
+    reports = site.create_reports()
+    reports["n0"].replicas.update({1: ReplicaReport("segments"), 2: ReplicaReport("documents")})
+    assert describe_placement(site.placement, reports, False, 0).blockers == [
+        "n0 is catching up on shards [2]",
+        "n0 is building the vector index of shards [1]",
+    ]

@@ -21,6 +21,14 @@ _STAGE_SHARES: dict[MoveStage, tuple[float, float]] = {
     "models": (0.95, 0.0),
     "ready": (0.95, 0.0),
 }
+# A voter at one of these stages does not count as serving, so its peers neither restart nor leave.
+_STAGE_ACTIVITIES: dict[MoveStage, str] = {
+    "documents": "catching up on",
+    "vectors": "filling in the vectors of",
+    "terms": "building the term index of",
+    "segments": "building the vector index of",
+    "models": "loading the model for",
+}
 # The former nodes still have to restart, and to delete their files.
 _MAX_RUNNING_FRACTION = 0.99
 # Below this, the elapsed time is mostly the new node's restart.
@@ -80,12 +88,8 @@ def _list_blockers(
             blockers.append(f"{node.name} is {report.activity}")
         if report.has_leftover_files:
             blockers.append(f"{node.name} has not deleted its former shards")
-        if shards := [
-            each for each in node.shards if each in report.replicas and _is_rebuilding(report, each)
-        ]:
-            blockers.append(f"{node.name} is catching up on shards {shards}")
+        stages = {shard: report.replicas[shard].stage for shard in node.shards if shard in report.replicas}
+        for stage, activity in _STAGE_ACTIVITIES.items():
+            if shards := [shard for shard in stages if stages[shard] == stage]:
+                blockers.append(f"{node.name} is {activity} shards {shards}")
     return blockers
-
-
-def _is_rebuilding(report: PlacementReport, shard: int) -> bool:
-    return report.replicas[shard].stage != "ready"
