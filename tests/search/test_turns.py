@@ -62,6 +62,18 @@ def test_search_that_lost_a_third_of_its_time_to_congestion_is_not_sent(
     asyncio.run(run_search())
 
 
+@pytest.mark.parametrize(("pause_s", "error_type"), [(40, None), (70, OverloadedError)])
+def test_pause_before_the_read_refuses_only_a_search_without_time_left(indexed_shards, pause_s, error_type):
+    async def run_search():
+        engine, now = Gateway(indexed_shards).engine, read_clock()
+        engine.turns.congestion_time = now
+        request, origin = SearchRequest("q", timeout_ms=60_000), QueryOrigin(b"", b"", None)
+        with pytest.raises(error_type) if error_type else nullcontext():
+            await engine.search(request, origin, now - pause_s, ResponseBudget(), read_delay_s=pause_s)
+
+    asyncio.run(run_search())
+
+
 def test_other_user_does_not_wait_for_a_burst():
     starts = asyncio.run(list_start_turns([(b"flooding", 1)] * 1_000 + [(b"other", 1)]))
     assert [user for user, _ in starts].index(b"other") == SEARCHES_PER_TURN + 1

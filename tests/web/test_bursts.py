@@ -26,9 +26,10 @@ from tests.web.support import format_request, run_on_uvloop, start_server
 
 class RecordingEngine:
     def __init__(self):
-        self.turns, self.arrival_times = TurnQueue(), []
+        self.turns, self.arrival_times, self.read_delays_s = TurnQueue(), [], []
 
-    async def search(self, request, origin, arrival_time, *_):
+    async def search(self, request, origin, arrival_time, budget, waits_for_sites, read_delay_s):
+        self.read_delays_s.append(read_delay_s)
         self.arrival_times.append(arrival_time)
         return SearchResponse(1, [], Coverage(1, 1, 1), [], 1.0)
 
@@ -65,7 +66,7 @@ async def test_first_request_of_a_connection_does_not_wait_for_other_handshakes(
 
 
 @run_on_uvloop
-async def test_timeout_counts_the_wait_in_the_kernel_as_congestion(tmp_path):
+async def test_timeout_counts_the_wait_in_the_kernel(tmp_path):
     engine = RecordingEngine()
     async with start_server(tmp_path, extra_routes=list_search_routes(engine)) as state:
         context = ssl.create_default_context(cafile=state.ca_file)
@@ -79,7 +80,7 @@ async def test_timeout_counts_the_wait_in_the_kernel_as_congestion(tmp_path):
             time.sleep(0.5)
             assert (await asyncio.to_thread(client.recv, 4_096)).startswith(b"HTTP/1.1 200")
     assert start_time - 0.1 < engine.arrival_times[0] < send_time + 0.25
-    assert engine.turns.congestion_time > send_time
+    assert engine.read_delays_s[0] > 0.25
 
 
 @run_on_uvloop

@@ -30,7 +30,7 @@ class _Authorization:
     decode_timeout: Callable[[bytes], float] | None
     prefetch_body: PrefetchBody
     arrival_time: float
-    is_read_late: bool
+    read_delay_s: float
     deadline: float = math.inf
 
 
@@ -44,14 +44,13 @@ async def start_authorization(
     prefetch_body: PrefetchBody,
 ) -> Principal:
     # `HttpProtocol` knows when the request was read, which a busy event loop did long before this call.
-    now, transport, is_late = read_clock(), request.transport, False
-    arrival_time = getattr(request.protocol, "arrival_time", None) or now
+    now, transport, delay_s = read_clock(), request.transport, 0.0
+    read_time = getattr(request.protocol, "arrival_time", None) or now
     if decode_timeout is not None and isinstance(transport, TlsTransport):
-        input_time = now - transport.measure_input_age()
-        if is_late := input_time < arrival_time - MIN_READ_DELAY_S:
-            arrival_time = input_time
+        delay_s = transport.measure_input_age() - (now - read_time)
+        delay_s = delay_s if delay_s > MIN_READ_DELAY_S else 0.0
     request[_AUTHORIZATION_KEY] = _Authorization(
-        authorize, decode_timeout, prefetch_body, arrival_time, is_late
+        authorize, decode_timeout, prefetch_body, read_time - delay_s, delay_s
     )
     return await _check_token(request, None)
 
@@ -69,9 +68,9 @@ def get_arrival_time(request: web.Request) -> float:
     return request[_AUTHORIZATION_KEY].arrival_time
 
 
-def is_read_late(request: web.Request) -> bool:
-    """Whether a request with a timeout has waited in the kernel for the event loop."""
-    return request[_AUTHORIZATION_KEY].is_read_late
+def get_read_delay(request: web.Request) -> float:
+    """Return how long a request with a timeout has waited in the kernel for the event loop."""
+    return request[_AUTHORIZATION_KEY].read_delay_s
 
 
 def set_authorization_deadline(request: web.Request, deadline: float) -> None:

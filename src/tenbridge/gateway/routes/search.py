@@ -7,7 +7,6 @@ from contextlib import suppress
 from aiohttp import web
 
 from tenbridge.audit.origins import SearchAuditor
-from tenbridge.clock import read_clock
 from tenbridge.config import Principal
 from tenbridge.errors import LimitExceededError, OverloadedError, RequestTooLargeError, TenbridgeError
 from tenbridge.executor import MAX_WAIT_FRACTION
@@ -28,7 +27,7 @@ from tenbridge.protocol.api import (
     SearchResponse,
 )
 from tenbridge.protocol.audit import QueryOrigin
-from tenbridge.web.authorization import get_arrival_time, is_read_late, set_authorization_deadline
+from tenbridge.web.authorization import get_arrival_time, get_read_delay, set_authorization_deadline
 from tenbridge.web.json import create_json_response, decode_json
 from tenbridge.web.route import Refusal
 from tenbridge.web.routes import Route, annotate_request, get_request_id, get_token, read_body
@@ -85,13 +84,8 @@ class SearchRoute:
         self._engine.turns.announce_request(origin.pseudonym)
         return None
 
-    def _record_arrival(self, request: web.Request) -> float:
-        if is_read_late(request):
-            self._engine.turns.congestion_time = read_clock()
-        return get_arrival_time(request)
-
     async def _search(self, request: web.Request) -> web.Response:
-        arrival_time = self._record_arrival(request)
+        arrival_time = get_arrival_time(request)
         try:
             with self._body_budget.open_reservation(get_token(request).name) as reserve_memory:
                 search = _decode_search(await read_body(request, MAX_BATCH_BODY_BYTES, reserve_memory))
@@ -108,7 +102,7 @@ class SearchRoute:
         return create_json_response(response)
 
     async def _search_batch(self, request: web.Request) -> web.Response:
-        arrival_time = self._record_arrival(request)
+        arrival_time = get_arrival_time(request)
         with self._body_budget.open_reservation(get_token(request).name) as reserve_memory:
             batch = decode_json(
                 await read_body(request, MAX_BATCH_BODY_BYTES, reserve_memory),
@@ -175,7 +169,7 @@ class SearchRoute:
     ) -> SearchResponse:
         waits_for_sites = WAIT_PREFERENCE in request.headers.get("Prefer", "")
         response = await self._engine.search(
-            search, origin, get_arrival_time(request), budget, waits_for_sites
+            search, origin, get_arrival_time(request), budget, waits_for_sites, get_read_delay(request)
         )
         self._metrics.latency.observe(response.took_ms / 1000)
         self._metrics.coverage.observe(response.coverage.fraction)

@@ -94,6 +94,7 @@ class Query:
         "lexical",
         "origin",
         "page",
+        "read_time",
         "request",
         "rerun_count",
         "scope",
@@ -107,7 +108,7 @@ class Query:
         """Raises InvalidRequestError."""
         self.request = request
         self.origin = origin
-        self.arrival_time = arrival_time
+        self.arrival_time = self.read_time = arrival_time
         timeout_s = get_timeout(request)
         margin_s = min(DEADLINE_MARGIN_FRACTION * timeout_s, MAX_DEADLINE_MARGIN_S)
         self.deadline = arrival_time + timeout_s - margin_s
