@@ -4,7 +4,7 @@
 
 | Cause | Fix |
 |---|---|
-| The timeout started when the event loop read a request, however long it had been in the kernel. | It starts at the kernel's timestamp. A wait above 15 ms counts as congestion, so such a search gets 429 if it has lost too much. |
+| The timeout started when the event loop read a request, however long it had been in the kernel. | It starts at the kernel's timestamp. A search that has no time left then gets 429. |
 | Each search of a refused batch got a task. | Only admitted searches get one. |
 | A search was sent if congestion had taken up to half of its time, but its replies and response need about twice the turns. | The limit is a third. |
 | A lagging gateway gave up on an unneeded site four turns early, and after three quarters of the time at the earliest. The audit record needs four more. | Eight turns, and half of the time |
@@ -30,6 +30,19 @@ The same client sent the fault check's burst eight times to each of three consor
 The third and fourth rows were not measured apart. Without a paused site or the loops, all rows cost 2% of a burst's answers.
 
 **Cost.** While its loop lags, a gateway lists a slow site that it does not need as missing up to a quarter of the timeout sooner.
+
+**Two faults of the first version.** It took the wait in the kernel for the length of the turns, so one pause of a third of the timeout refused searches that had time left. And the requests of one long turn
+now had different deadlines, so they formed more batches, which lengthened the next turn. Such requests now share a batch if that costs at most a quarter of their time.
+
+A tester had seen a starved gateway answer nothing. With 1,400 searches at 70 per second, and a gateway that shared its core with busy loops and other work:
+
+| In time / late / refused or failed | 18 loops | 24 loops |
+|---|---|---|
+| Before | 624 / 450 / 326 | 223 / 508 / 669 |
+| With separate batches | 149 / 111 / 1,140 | 196 / 45 / 1,159 |
+| Now | 700 / 74 / 626 | 172 / 118 / 1,110 |
+
+So most answers that were late are now refusals, and the timely ones are about as many. With 12 loops, every search was answered in time before and after.
 
 **Rejected.** Replacing a late answer by 429 would satisfy the check, and help no user. One 429 for a whole batch would be cheaper, but changes the API.
 

@@ -30,6 +30,20 @@ class Recorder:
         self._batcher.add_query(Query(SearchRequest(text, timeout_ms=timeout_ms, **options), None, now), now)
 
 
+@pytest.mark.parametrize(("read_delay_s", "expected_batches"), [(0, [["a"], ["b"]]), (30, [["a", "b"]])])
+def test_requests_that_one_long_turn_has_delayed_share_a_batch(read_delay_s, expected_batches):
+    async def add_queries():
+        recorder, now = Recorder(), read_clock()
+        query = Query(SearchRequest("a", timeout_ms=300_000), None, now - 30)
+        query.read_time += read_delay_s
+        recorder._batcher.add_query(query, now)
+        recorder.add_query("b")
+        await asyncio.sleep(0)
+        return recorder.batches
+
+    assert asyncio.run(add_queries()) == expected_batches
+
+
 def test_query_waits_only_after_another_batch_and_not_beyond_its_share_of_the_timeout():
     async def add_queries():
         recorder = Recorder(send_time_s=1_000)
