@@ -9,6 +9,7 @@ closing its connections, a put of 270 KB waited 3 s, and a small one 1 s.
 
 **Fix.** After its first attempt, a request above 4 KiB goes only to a node that has answered `probe_leader`, which has no body. The delay by size remains only
 once a node of release 0.2.0 has refused the probe.
+A full send queue to one node also ended a call without asking the others, which a tester found by reading. It now counts as that node's failure.
 
 **Rejected.** Not asking the followers while the leader answers pings: a leader that has lost its followers answers them too.
 

@@ -127,6 +127,10 @@ class OverloadedError(UnavailableError):
     http_status = 429
 
 
+class SendQueueFullError(OverloadedError):
+    """The request has not left this process, so the peer may as well be silent."""
+
+
 class UnreachableError(UnavailableError):
     code = "unreachable"
 

@@ -5,7 +5,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from tenbridge.errors import NotLeaderError, UnsupportedMethodError
+from tenbridge.errors import NotLeaderError, SendQueueFullError, UnsupportedMethodError
 from tenbridge.node.state.backlog import MAX_BACKLOG_WAIT_S
 from tenbridge.protocol.documents import PUT_DOCUMENTS, Document, PutReply, PutRequest
 from tenbridge.protocol.forwarding import PROBE_LEADER
@@ -77,3 +77,9 @@ def test_paced_put_is_sent_to_each_follower_at_most_once():
     run_in_virtual_time(measure_put_duration([leader, *followers]))
     assert leader.call_count == 1
     assert max(follower.call_count for follower in followers) <= 1
+
+
+def test_put_passes_a_former_leader_whose_send_queue_is_full():
+    congested = ScriptedPeer("first", lambda: (0, SendQueueFullError("full")), is_silent=True)
+    successor = ScriptedPeer("second", lambda: (0, PutReply(1)))
+    assert run_in_virtual_time(measure_put_duration([congested, successor])) < site_client.HEDGE_DELAY_S

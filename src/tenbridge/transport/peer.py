@@ -15,8 +15,8 @@ from tenbridge.errors import (
     DeadlineExceededError,
     FeatureLevelError,
     IncompatiblePeerError,
-    OverloadedError,
     RequestTooLargeError,
+    SendQueueFullError,
     TenbridgeError,
     UnreachableError,
 )
@@ -277,7 +277,7 @@ class Peer:
             connection.send_frame(header, body)
             return call_id
         elif connection is not None or len(channel.unsent_frames) >= MAX_UNSENT_CALLS:
-            error = OverloadedError(f"the send queue to {self.name} is full")
+            error = SendQueueFullError(f"the send queue to {self.name} is full")
         elif channel.failure_type is not None:
             error = channel.failure_type(f"{self.name} at {self.address} is unreachable")
         else:

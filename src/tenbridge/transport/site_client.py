@@ -14,6 +14,7 @@ from tenbridge.errors import (
     DeadlineExceededError,
     OverloadedError,
     RecoveryPendingError,
+    SendQueueFullError,
     TenbridgeError,
     UnreachableError,
     UnsupportedMethodError,
@@ -249,7 +250,10 @@ async def _call_with_failover(
                     order.remove(route.peer)
                     order.insert(0, route.peer)
                 return result
-            if not result.retryable or (isinstance(result, OverloadedError) and not is_concurrent):
+            may_fail_over = is_concurrent or (
+                isinstance(result, SendQueueFullError) and (uses_probes or len(body) <= MAX_UNPROBED_BYTES)
+            )
+            if not result.retryable or (isinstance(result, OverloadedError) and not may_fail_over):
                 raise result
             if isinstance(result, RecoveryPendingError):
                 recovery_deadline = min(recovery_deadline, read_clock() + RECOVERY_TIMEOUT_S)
