@@ -32,12 +32,15 @@ Each cell gives the figure before and after the changes.
 - A case deletion could put 256 records that had been overwritten since their selection, with 4,096 chunks each, into one entry. Each now gets its own.
 - A reply above the frame limit fails only its call, and the largest record fits `max_entry_bytes`. Both had been fixed already.
 - The legacy chunks of a record were filtered on the event loop, whatever their number. That now runs in a thread.
+- A tester's reading found four more. A listing took one turn per 512 rows even if all were dead, and now skips 65,536 at a time. Ending a document's access requests was quadratic.
+  A `case_id` above 512 bytes could be stored, but not deleted or looked up. A gateway with fewer than 4,096 descriptors never evicted a connection, and so could not rotate its audit log.
 
 ## What remains
 
 - **Short texts over long ones with pairs** still hold a turn for 0.3 s. A profile shows the three seeks per id, about 0.1 ms each. An entry has at most 1,024 ids.
 - **A policy change under a share filter** reads the document of every open request in one entry, and approvals have no limit. Pages would leave an approval readable after
   the filter has hidden its document, unless every read checked the filter too. `test_work_of_a_share_filter_change_does_not_grow_with_the_approvals` is an expected failure.
+- **Responses in flight** are limited only by the admitted searches. A tester saw 1.6 GB for 100 responses of 15 MB, and no other user's search failed.
 - **`chunk-ids` has no pages.** Its reply fails at the frame limit, about five million short ids of one shard.
 - **A restore's entry of pairs** still reads their texts. The site is closed meanwhile.
 

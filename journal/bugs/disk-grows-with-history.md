@@ -23,7 +23,8 @@ longer reads the holes. The first pass after an upgrade covers all earlier rows.
 
 **Open.** A dead row keeps its offset and checksum in memory, 12 bytes, and its number in the database, about 5. Each write keeps
 its [idempotency key](expired-key-undoes-delete.md). Freeing the rows needs renumbering, which was not tried: revisions, log
-entries, vector files and all segments refer to row numbers.
+entries, vector files and all segments refer to row numbers. Releasing the pages of dead rows' offsets was rejected by reading: listings and the chunk index
+slice the ids across dead rows, and it would leave the checksums and the keys.
 
 **Test.** `tests/erasure/test_dead_rows.py`. The remainder is `test_row_table_does_not_grow_with_unchanged_puts` in
 `tests/known_issues/test_storage.py`.

@@ -67,3 +67,13 @@ def test_listing_yields_between_slow_reads(tmp_path, monkeypatch):
     request = ShardListRequest(shard=0, start_row=0, limit=1_000)
     turn_count, document_count = asyncio.run(count_turns())
     assert turn_count >= document_count == 100
+
+
+def test_listing_skips_blocks_of_dead_rows():
+    row_count, live_rows = 10**7, [3, 5_000_001, 10**7 - 1]
+    liveness = np.zeros(row_count // 8, np.uint8)
+    for row in live_rows:
+        liveness[row >> 3] |= 1 << (row & 7)
+    starts = list(listing._list_turn_starts(Mock(row_count=row_count, liveness=liveness), 3))
+    assert len(starts) < 600
+    assert all(any(start <= row < start + listing.ROWS_PER_TURN for start in starts) for row in live_rows)

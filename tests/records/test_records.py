@@ -242,3 +242,11 @@ def test_cursor_does_not_count_toward_the_size_of_a_search(cluster, loader):
     long_cursor = urlsafe_b64encode(msgspec.msgpack.encode(cursor)).decode()
     assert len(gateway.search("cash", k=1, cursor=long_cursor)["hits"]) == 1
     assert gateway.search("cash", filter={"case_id": long_cursor})["code"] == "request_too_large"
+
+
+@pytest.mark.parametrize("case_id", ["é" * 8_000, "7" * 5_000], ids=["text", "digits"])
+def test_longest_case_id_can_be_listed_and_deleted(loader, case_id):
+    loader.put_document("long-case", "text", {"case_id": case_id})
+    assert [each.id for each in loader.list_case_documents([case_id])] == ["long-case"]
+    loader.delete_cases([case_id])
+    assert loader.list_case_documents([case_id]) == []

@@ -253,9 +253,15 @@ async def test_slow_reader_is_not_stalled_while_the_kernel_buffers_its_response(
                 assert connection.stall_s == 0
 
 
+@pytest.mark.parametrize("has_few_descriptors", [False, True])
 @run_on_uvloop
-async def test_connection_limit_evicts_silent_clients_but_no_running_request(tmp_path, monkeypatch):
-    monkeypatch.setattr(server, "MAX_CONNECTIONS", 3)
+async def test_connection_limit_evicts_silent_clients_but_no_running_request(
+    tmp_path, monkeypatch, has_few_descriptors
+):
+    if has_few_descriptors:
+        monkeypatch.setattr(server.resource, "getrlimit", lambda _: (6, 6))
+    else:
+        monkeypatch.setattr(server, "MAX_CONNECTIONS", 3)
     async with start_server(tmp_path) as state:
         silent_clients = [await state.open_client(uses_tls=index % 2) for index in range(10)]
         clients = []

@@ -44,6 +44,13 @@ def check_id(document_id: str, field_name: str = "id") -> None:
     check_size(field_name, document_id, MAX_ID_BYTES)
 
 
+def check_case_id(case_id: str, field_name: str) -> None:
+    """Only the size of its metadata limits a stored case id."""
+    if not case_id:
+        check_id(case_id, field_name)
+    check_size(field_name, case_id, MAX_METADATA_BYTES)
+
+
 def check_record_id(document_id: str, field_name: str = "id") -> None:
     check_id(document_id, field_name)
     if is_chunk_id(document_id):

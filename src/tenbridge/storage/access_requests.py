@@ -329,5 +329,7 @@ class AccessRequestStore:
         self._ids_by_member[request.requester_site].add(request.request_id)
         if request.state != "ended":
             self._open_ids.setdefault(document_id, set()).add(request.request_id)
-        elif remaining_ids := self._open_ids.pop(document_id, set()) - {request.request_id}:
-            self._open_ids[document_id] = remaining_ids
+        elif (open_ids := self._open_ids.get(document_id)) is not None:
+            open_ids.discard(request.request_id)
+            if not open_ids:
+                del self._open_ids[document_id]

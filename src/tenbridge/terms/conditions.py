@@ -3,6 +3,7 @@
 import re
 import reprlib
 import struct
+import sys
 from array import array
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import replace
@@ -243,6 +244,7 @@ def encode_case_ranges(case_ids: Iterable[str]) -> bytes:
     values: list[Scalar] = []
     for case_id in case_ids:
         is_integer = case_id.isascii() and case_id.removeprefix("-").isdigit()
+        is_integer = is_integer and len(case_id) <= sys.get_int_max_str_digits()
         values += [case_id, int(case_id)] if is_integer else [case_id]
     return encode_value_ranges(CASE_FIELD, values)
 

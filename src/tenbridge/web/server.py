@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import random
+import resource
 import socket
 import ssl
 from collections.abc import Callable
@@ -28,6 +29,8 @@ DRAIN_IDLE_PERIOD_S = 0.25
 SHUTDOWN_TIMEOUT_S = 2.0
 CONNECTION_BACKLOG = 2048
 MAX_CONNECTIONS = 4096
+# For the audit log and the connections to nodes.
+RESERVED_DESCRIPTORS = 1024
 MAX_ACCEPTS_PER_TURN = 16
 # A TLS handshake computes for 0.4 to 3 ms, depending on the key exchange, and does not hold the GIL.
 HANDSHAKE_THREAD_COUNT = 2
@@ -36,6 +39,11 @@ CHECK_INTERVAL_S = 1.0
 RECONNECTIONS_PER_S = 400
 # The limit on the buffers of all connections that made no progress between two checks.
 MAX_STALLED_BYTES = 128 * 1024 * 1024
+
+
+def _get_connection_limit() -> int:
+    descriptor_limit, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
+    return min(MAX_CONNECTIONS, max(descriptor_limit - RESERVED_DESCRIPTORS, descriptor_limit // 2))
 
 
 class HttpsServer:
@@ -96,7 +104,7 @@ class HttpsServer:
             raise ConfigurationError(f"cannot listen on https_address={address!r}: {error}") from error
 
     def serve_connection(self, client_socket: socket.socket) -> None:
-        if len(self._connections) >= MAX_CONNECTIONS and not self._evict_connection():
+        if len(self._connections) >= _get_connection_limit() and not self._evict_connection():
             client_socket.close()
             return
         connection = HttpProtocol(

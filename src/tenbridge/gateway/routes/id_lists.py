@@ -10,7 +10,7 @@ from tenbridge.errors import InvalidRequestError, LimitExceededError
 from tenbridge.gateway.parsing import SLICE_BYTES, SLICE_LINES
 from tenbridge.limits import MAX_CASE_IDS, MAX_ID_BYTES, MAX_LOOKUP_IDS
 from tenbridge.protocol.api import DeletionRequest, IdListRequest
-from tenbridge.protocol.document_limits import check_id, check_record_id
+from tenbridge.protocol.document_limits import check_case_id, check_id, check_record_id
 from tenbridge.web.json import decode_json
 
 # These patterns only find where to cut. The JSON decoder validates every part.
@@ -28,6 +28,7 @@ class IdList:
     slices: list[memoryview] = field(default_factory=list)
     last_ids: list[str] = field(default_factory=list)
     id_count: int = 0
+    character_count: int = 0
     check_value: Callable[[str, str], None] = check_id
 
     def __iter__(self) -> Iterator[str]:
@@ -55,6 +56,11 @@ class IdList:
         for value in ids:
             if self.id_count == self.max_count:
                 raise InvalidRequestError(f"{self.name} exceeds the limit of {self.max_count} values")
+            self.character_count += len(value)
+            if self.max_count is not None and self.character_count > self.max_count * MAX_ID_BYTES:
+                raise LimitExceededError(
+                    f"{self.name} exceeds the limit of {self.max_count * MAX_ID_BYTES} characters in all"
+                )
             self.check_value(value, f"{self.name}[{self.id_count}]")
             self.id_count += 1
 
@@ -71,7 +77,8 @@ class Deletion:
 
 async def parse_deletion(body: bytes) -> Deletion:
     ids = IdList("ids", None, check_value=check_record_id)
-    case_ids, except_ids = IdList("case_ids", MAX_CASE_IDS), IdList("except_ids", None)
+    case_ids = IdList("case_ids", MAX_CASE_IDS, check_value=check_case_id)
+    except_ids = IdList("except_ids", None)
     remainder = await _split_body(body, ids, case_ids, except_ids)
     request = decode_json(remainder, DeletionRequest)
     if request.case_ids is None and (request.ids is None or request.except_ids):

@@ -19,7 +19,7 @@ from tenbridge.protocol.api import (
     IdListRequest,
     PaddedIdsResponse,
 )
-from tenbridge.protocol.document_limits import check_id
+from tenbridge.protocol.document_limits import check_case_id
 from tenbridge.protocol.documents import (
     FIND_CHUNK_IDS,
     FIND_PADDED_IDS,
@@ -123,7 +123,7 @@ class LookupRoutes:
         async with self._admission.read_request(request, request.path, MAX_LOOKUP_BODY_BYTES) as admitted:
             query = decode_json(admitted.body, CaseDocumentsRequest, MAX_JSON_VALUES)
         for index, case_id in enumerate(query.case_ids):
-            check_id(case_id, f"case_ids[{index}]")
+            check_case_id(case_id, f"case_ids[{index}]")
         annotate_request(request, id_count=len(query.case_ids))
         shard_count = self._site.entry.shard_count
         if query.cursor is not None and len(query.cursor) != shard_count:

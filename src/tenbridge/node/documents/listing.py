@@ -1,6 +1,7 @@
 """Lists a shard's records from its in-memory ids."""
 
 import asyncio
+from collections.abc import Iterator
 from itertools import pairwise
 
 from tenbridge.clock import read_clock
@@ -8,9 +9,11 @@ from tenbridge.node.state.shards import LocalShards
 from tenbridge.protocol.chunk_ids import CHUNK_SEPARATOR, get_parent_id, is_chunk_id
 from tenbridge.protocol.listing import ListedDocument, ShardListReply, ShardListRequest
 from tenbridge.storage.document_store import DocumentReader
+from tenbridge.storage.rows import RowSnapshot
 
 # About 0.3 ms of the event loop.
 ROWS_PER_TURN = 512
+ROWS_PER_BLOCK = 128 * ROWS_PER_TURN
 # An id `ID#N` needs its document, which may be long.
 MAX_READ_TIME_S = 0.002
 
@@ -23,7 +26,7 @@ async def list_records(shards: LocalShards, request: ShardListRequest) -> ShardL
     store, snapshot, shared_rows = replica.state.store, replica.rows, replica.shared_rows
     reader, first_revision, generation = store.open_reader(), store.get_revision(0), store.loss_generation
     documents: list[ListedDocument] = []
-    for start in range(request.start_row, snapshot.row_count, ROWS_PER_TURN):
+    for start in _list_turn_starts(snapshot, request.start_row):
         rows = snapshot.find_live_rows(start, start + ROWS_PER_TURN)
         if request.private_only and not len(rows := rows[~shared_rows.get_live_mask(rows)]):
             await asyncio.sleep(0)
@@ -45,6 +48,14 @@ async def list_records(shards: LocalShards, request: ShardListRequest) -> ShardL
             documents.append(ListedDocument(document_id, first_revision + row, not is_shared))
         await asyncio.sleep(0)
     return ShardListReply(documents, None, generation)
+
+
+def _list_turn_starts(snapshot: RowSnapshot, start_row: int) -> Iterator[int]:
+    """A block of dead rows takes only one turn, so that a page's time does not follow the shard's history."""
+    for start in range(start_row, snapshot.row_count, ROWS_PER_BLOCK):
+        stop = min(start + ROWS_PER_BLOCK, snapshot.row_count)
+        has_live_row = snapshot.liveness[start >> 3 : (stop + 7) >> 3].any()
+        yield from range(start, stop, ROWS_PER_TURN) if has_live_row else [start]
 
 
 def _is_further_chunk(document_id: str, reader: DocumentReader, row: int) -> bool:
