@@ -8,7 +8,7 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 
 from tenbridge.client import Client
-from tenbridge.errors import AuthenticationError, ConflictError, UnavailableError
+from tenbridge.errors import AuthenticationError, ConflictError
 from tenbridge.gateway.removal_file import RemovalFile
 from tenbridge.gateway.routes.administration import AdminRoutes
 from tenbridge.protocol.admin_api import PolicyChange
@@ -275,10 +275,13 @@ def test_put_for_an_existing_record_does_not_adopt_a_revived_one(cluster, tmp_pa
     admin.create_backup(path)
     loader.delete_document("deleted")
     restore_from_nothing(cluster, path)
-    line = {"id": "deleted", "text": "new", "if_exists": True}
-    with pytest.raises(UnavailableError):
-        cluster.create_client(role="loader", write_retry_timeout_s=0).put_documents([line])
-    assert list_revived_items(admin) == {"deleted": "deleted"}
+    for condition in ("if_revision", "if_exists"):
+        value = condition == "if_exists" or loader.get_document("deleted").revision
+        assert not loader.put_documents([{"id": "deleted", "text": condition, condition: value}]).errors
+        assert list_revived_items(admin) == {"deleted": "deleted"}
+    loader.put_document("deleted", "saved again")
+    loader.put_documents([{"id": "deleted", "text": "updated", "if_exists": True}])
+    admin.change_policy(reopen=True)
 
 
 @pytest.mark.parametrize("is_closed", [False, True])

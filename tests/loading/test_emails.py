@@ -160,10 +160,19 @@ def test_style_of_another_device_hides_nothing(tmp_path, style):
 
 
 def test_opaque_layer_rejects_a_shared_message(tmp_path):
-    def read_with_layer(style):
-        html = f'<p>Ilona Varga</p><div style="top:0;width:99px;height:20px;{style}"></div>'
+    def read_with_layer(style, label=""):
+        html = f'<p>Ilona Varga</p><div style="top:0;width:99px;height:20px;{style}">{label}</div>'
         return read_file(tmp_path, ".eml", bytes(create_email(html, subtype="html")))[0]
 
-    assert read_with_layer("position:absolute;background:#000").startswith("rejected: an opaque shape")
-    for style in ("position:absolute", "background:#000", "position:absolute;background:red;z-index:-1"):
+    for style, label in (
+        ("position:absolute;background:red", ""),
+        ("position:relative;top:-20px;background:#000", "Withheld"),
+    ):
+        assert read_with_layer(style, label).startswith("rejected: an opaque shape")
+    for style in (
+        "position:absolute",
+        "position:absolute;background:red;height:1px",
+        "background:#000",
+        "position:absolute;background:red;z-index:-1",
+    ):
         assert read_with_layer(style).endswith("Ilona Varga")

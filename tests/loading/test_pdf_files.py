@@ -117,6 +117,7 @@ HIDING_FILES = {
             "white text under other text": f"1 g {show_text(SECRET)} 0 g {show_text(LETTER)}",
             "white text on a rule": f"{show_text(LETTER)} 60 603 200 0.8 re f 1 g {show_text(SECRET, 600)}",
             "unpainted on a rule": f"{show_text(LETTER)} 60 603 200 0.8 re f 3 Tr {show_text(SECRET, 600)}",
+            "white outlines under other text": f"q 1 g 1 G 2 Tr {show_text(SECRET)} Q {show_text(LETTER)}",
             "label on a black highlight": f"50 690 400 30 re f {show_text(SECRET)} 1 g {show_text(LETTER)}",
         }.items()
     },
@@ -347,3 +348,9 @@ def test_header_and_footer_divide_no_name(tmp_path, header, footer, footer_mm):
     document.multi_cell(0, 5, "Varga in cash.\nThe account is closed.")
     text, _ = read_file(tmp_path, ".pdf", bytes(document.output()))
     assert text.endswith("\n\nwas sent to Ilona\nVarga in cash.") and "\n".join(lines) in text
+
+
+def test_words_on_a_black_highlight_are_hidden_also_under_a_label(tmp_path):
+    content = f"59 696 58 14 re f {show_text(f'Ilona Varga  {LETTER}')} 1 g {show_text('WITHHELD')}"
+    text, warnings = read_file(tmp_path, ".pdf", write_pdf(content))
+    assert text.split() == [*LETTER.split(), "WITHHELD"] and "hidden content" in warnings

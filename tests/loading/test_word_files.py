@@ -206,7 +206,6 @@ def test_deleted_paragraph_mark_joins_its_paragraphs(tmp_path):
 
 
 BLACK, WHITE = '<a:srgbClr val="000000"/>', '<a:schemeClr val="bg1"/>'
-NO_OUTLINE = "<a:ln><a:noFill/></a:ln>"
 
 
 def create_with_shape(properties, text="", anchor="", wrapping="wrapNone", size=(1_500_000, 200_000)):
@@ -226,12 +225,14 @@ def create_with_shape(properties, text="", anchor="", wrapping="wrapNone", size=
     [
         create_with_shape(""),
         create_with_shape(f"<a:solidFill>{BLACK}</a:solidFill>", text="Withheld"),
-        create_with_shape(f"<a:solidFill>{WHITE}</a:solidFill>{NO_OUTLINE}"),
+        create_with_shape(f"<a:solidFill>{WHITE}</a:solidFill>"),
+        create_with_shape(f"<a:solidFill>{BLACK}</a:solidFill>", anchor='behindDoc="1"'),
+        create_with_shape('<a:ln w="228600"/>', size=(1_500_000, 0)),
         create_with_element(
             '<w:pict><x:rect style="position:absolute;width:4in;height:9pt" fillcolor="black [1]"/></w:pict>'
         ),
     ],
-    ids=["default", "labelled", "white", "VML"],
+    ids=["default", "labelled", "white", "behind", "thick line", "VML"],
 )
 def test_shape_that_may_cover_text_rejects_a_shared_file(tmp_path, content):
     assert read_file(tmp_path, ".docx", content)[0].startswith("rejected: an opaque shape in the document")
@@ -248,7 +249,6 @@ def test_shape_that_may_cover_text_rejects_a_shared_file(tmp_path, content):
     [
         ("<a:noFill/>", {}),
         ('<a:solidFill><a:srgbClr val="FFFF00"><a:alpha val="40000"/></a:srgbClr></a:solidFill>', {}),
-        (f"<a:solidFill>{WHITE}</a:solidFill>", {}),
         ("", {"text": "Urgent"}),
         ("", {"anchor": 'behindDoc="1"'}),
         ("", {"wrapping": "wrapSquare"}),

@@ -367,3 +367,22 @@ def test_option_that_names_a_column_shares_no_hidden_cell_of_it(write_workbook):
 def test_number_of_a_text_that_may_have_lost_digits_gives_a_warning(tmp_path):
     content = create_workbook([["Card"], [4417123456789110]])
     assert "may have lost" in read_file(tmp_path, ".xlsx", content, workbooks_as_text=True)[1]
+
+
+def test_shape_hides_a_merged_or_right_aligned_text_beyond_its_first_cell(tmp_path):
+    def change_workbook(workbook, sheet):
+        sheet.merge_range("A2:A3", "Ilona")
+        insert_box(sheet, "A3")
+        sheet.write("C5", "Varga has made a report", workbook.add_format({"align": "right"}))
+        sheet.write("C6", "This text extends to the right")
+        insert_box(sheet, "B5", height=38)
+
+    text, _ = read_file(
+        tmp_path, ".xlsx", create_workbook([["Title"]], change_workbook), workbooks_as_text=True
+    )
+    assert text.endswith("Title\nThis text extends to the right")
+
+
+def test_column_of_counts_is_no_flag(tmp_path):
+    text = "Branch | Private | Corporate\nYork | 1 | 7\nLeeds | 14 | 3"
+    assert read_file(tmp_path, ".txt", text) == (text, "")

@@ -149,17 +149,17 @@ def test_uuid_is_found_as_a_whole_under_few_keys(shard):
 
 
 def test_metadata_without_identifiers_has_no_identifier_keys(shard):
-    metadata = {"kind": "mule", "amount": 9500.25, "fee": "9,500.25", "opened": "2024-03-31", "n": 7}
+    metadata = {"kind": "money mule", "amount": 9500.25, "fee": "9,500.25", "opened": "2024-03-31", "n": 7}
     shard.put_text("", metadata)
-    assert count_keys(shard) == len(metadata) + 2  # Both texts have an exact key too.
+    assert (
+        count_keys(shard) == len(metadata) + 4
+    )  # Both texts have an exact key, and both words one for names.
 
 
-@pytest.mark.parametrize(
-    ("value", "pair_count"), [("money mule", 1), ("The funds of this client left in May", 0)]
-)
-def test_only_a_possible_name_in_metadata_has_keys_for_its_words(shard, value, pair_count):
+@pytest.mark.parametrize(("value", "word_count"), [("money mule", 2), ("3M Company Q42", 2)])
+def test_only_the_words_that_a_name_can_have_get_keys_in_metadata(shard, value, word_count):
     shard.put_text("", {"note": value})
-    assert count_keys(shard) == 2 + pair_count
+    assert count_keys(shard) == 2 + word_count
 
 
 @pytest.mark.parametrize("term", ["mule", "money mule", f"mule account {ACCOUNT}", "$500", "$1,250,000.00"])

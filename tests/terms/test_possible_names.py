@@ -56,6 +56,11 @@ def classify_name(shard, name, text="", metadata=None, released_fields=None):
         ("ROSSI MARIA", "SEPA CREDIT M ROSSI RENT", POSSIBLE),
         ("ROSSI MARIA ANNA", "paid to M. Rossi today", POSSIBLE),
         ("Dr. Maria Anna Rossi", "paid to M. A. Rossi today", POSSIBLE),
+        ("Maria Anna Rossi", "paid to M.A. Rossi today", POSSIBLE),
+        ("John Smith", "paid to Mr J.R. Smith today", POSSIBLE),
+        ("John Robert Smith", "paid to Smith, J.R., today", POSSIBLE),
+        ("John Robert Smith", "CREDIT MR JR SMITH", POSSIBLE),
+        ("Maria Garcia Lopez", "paid to M. Garcia today", POSSIBLE),
         ("Jean-Pierre Dubois", "paid to J. Dubois today", POSSIBLE),
         ("van der Berg, Maria", "paid to M. van der Berg today", POSSIBLE),
         ("Maria Rossi", "paid to P. Rossi and M. Bianchi", MISS),
@@ -87,6 +92,13 @@ def test_spelling_in_a_text(shard, name, text, expected):
         ("Mrs Maria Rossi", {"parties": ["Payment of the rent to Maria Anna Rossi in May"]}, POSSIBLE),
         ("Nordvik Trading Ltd", "NORDVIK TRADING", POSSIBLE),
         ("李秀英", "李秀英", POSSIBLE),
+        *(
+            (each, each, POSSIBLE)
+            for each in ("Gazprombank", "3M Company", "maria de los angeles garcia lopez")
+        ),
+        ("Jan van der Berg", "Mr Jan van der Berg", POSSIBLE),
+        ("Sean O'Dwyer", "Sean ODwyer", POSSIBLE),
+        ("Maria Rossi", "payment to maria a. b. rossi for rent", POSSIBLE),
         ("Maria Rossi", "Maria Bianchi; Rossi", MISS),
     ],
 )
@@ -94,6 +106,12 @@ def test_name_in_visible_metadata(shard, name, value, expected):
     assert classify_name(shard, name, "A note", {"customer": value}) == expected
     assert classify_name(shard, name, "A note", {"customer": value}, frozenset(["customer"])) == expected
     assert classify_name(shard, name, "Maria. Rossi", {"customer": value}, frozenset(["kind"])) == MISS
+
+
+def test_name_in_two_fields_is_a_possible_match(shard):
+    metadata = {"family_name": "Rossi", "born": 1975, "given_name": "Maria"}
+    assert classify_name(shard, "Maria Rossi", "A note", metadata) == POSSIBLE
+    assert classify_name(shard, "Maria Rossi", "A note", metadata, frozenset(["given_name"])) == MISS
 
 
 def test_possible_match_satisfies_the_other_conditions(shard):

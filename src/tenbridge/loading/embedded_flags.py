@@ -66,23 +66,16 @@ def _has_private_row(text: str) -> bool:
 
 
 def _is_header(line: str, delimiter: str, names: list[str]) -> bool:
-    """Unlike a form or prose, an export names its id or text, has names like `case_no`, or is plain CSV.
-
-    A form's cells are pairs of a label and a value, and `Private` is a value.
-    """
+    """Unlike a form or prose, an export names its id or text, has names like `case_no`, or is plain CSV."""
     if any(each[:1].isdigit() for each in names):
         return False
-    if delimiter in ",;":
-        is_table = f"{delimiter} " not in line
-    else:
-        is_table = len(names) % 2 == 1 or any(map(is_flag_name, names[::2]))
-    return is_table or any("_" in each or _RECORD_COLUMN.fullmatch(each) for each in names)
+    is_csv = delimiter in ",;" and f"{delimiter} " not in line
+    return is_csv or any("_" in each or _RECORD_COLUMN.fullmatch(each) for each in names)
 
 
 def _has_true_cell(text: str, delimiter: str, index: int, width: int, is_header: bool) -> bool:
-    """A form says `Yes` or `1` too, so without `is_header` those need a column that is mostly flags."""
-    row_count = flag_count = 0
-    has_true_flag = False
+    """A form says `Yes` or `1` too, so without `is_header` the whole column decides about those."""
+    column: list[str] = []
     is_cell_text = delimiter == "|"
     lines = io.StringIO(text, newline="")
     with suppress(csv.Error):
@@ -94,12 +87,21 @@ def _has_true_cell(text: str, delimiter: str, index: int, width: int, is_header:
             flags = [each.strip() for each in cells[start : index + 1]]
             if "true" in flags or (is_header and any(map(BOOLEANS.get, flags))):
                 return True
-            if len(cells) == width:
-                row_count, flag_count = row_count + 1, flag_count + (flags[0] in BOOLEANS)
-                has_true_flag |= bool(BOOLEANS.get(flags[0]))
-                if has_true_flag and flag_count > max(1, row_count / 2):
-                    return True
+            column += flags if len(cells) == width else []
             # Two columns with another value are the labels and values of a form.
             if width == 2 and not all(each in BOOLEANS or each in _EMPTY_CELLS for each in flags):
                 is_header = False
+    # A form's cells are pairs of a label and a value, and `Private` is a value. Prose has any commas.
+    return _is_flag_column(column, may_be_form=delimiter in ",;" or (width % 2 == 0 and index % 2 == 1))
+
+
+def _is_flag_column(cells: list[str], *, may_be_form: bool) -> bool:
+    """Among other numbers, `1` is a count."""
+    has_counts = any(each[:1].isdigit() and each not in BOOLEANS for each in cells)
+    flag_count, has_true_flag = 0, False
+    for row_count, cell in enumerate(cells, 1):
+        if cell in BOOLEANS and not (has_counts and cell[0].isdigit()):
+            flag_count, has_true_flag = flag_count + 1, has_true_flag or BOOLEANS[cell]
+        if has_true_flag and (not may_be_form or flag_count > max(1, row_count / 2)):
+            return True
     return False

@@ -21,6 +21,10 @@ MAX_PAGE_BYTES = 256 * 1024
 
 _REMOVAL = b"G"  # term, log index, number of the kind -> digests
 _SHARED_ROW = b"S"  # digest of an id -> the row of its last put with an explicit `private` of false
+_UPDATED_ROW = (
+    b"U"  # digest of an id -> the row of its last conditional put, and the row that those began with
+)
+_ROW_PAIR = struct.Struct(">QQ")
 _KEY = struct.Struct(">QQB")
 _KINDS: tuple[RemovalKind, ...] = ("deleted", "private", "withdrawn", "case")
 _BACKUP_ENTRY_VALUE = "backup_entry"
@@ -44,14 +48,31 @@ def record_private_puts(store: DocumentStore, ids: list[bytes]) -> None:
 
 
 def record_shared_puts(store: DocumentStore, command: PutRecordsCommand) -> None:
-    """Call it before saving `command`. A put without a flag may inherit one that a loss has undone."""
+    """Call it before saving `command`. A put without a flag may inherit one that a loss has undone.
+
+    A put with a condition may likewise have found a record whose delete is lost.
+    """
     if store.feature_level < REMOVALS_LEVEL or not (store.loss_generation or read_backup_generation(store)):
         return
+    for index, document_id in enumerate(command.ids) if command.if_exists else ():
+        if (
+            command.if_exists.get(document_id.decode())
+            and (former_row := store.find_row(document_id.decode())) is not None
+        ):
+            rows = store.rows.row_count + index, find_unconditional_row(store, document_id, former_row)
+            store.write_entry(_UPDATED_ROW + hash_document_id(document_id), _ROW_PAIR.pack(*rows))
     other_indexes = {*command.private_indexes, *command.absent_flag_indexes}
     for index, document_id in enumerate(command.ids):
         if index not in other_indexes and not is_chunk_id(document_id.decode()):
             row = store.rows.row_count + index
             store.write_entry(_SHARED_ROW + hash_document_id(document_id), row.to_bytes(8))
+
+
+def find_unconditional_row(store: DocumentStore, document_id: bytes, row: int) -> int:
+    """Return the row of the id's last put that did not require a record. `row` is live. Thread-safe."""
+    value = store.read_entry(_UPDATED_ROW + hash_document_id(document_id))
+    last_row, first_row = _ROW_PAIR.unpack(value) if value else (row, row)
+    return int(first_row) if last_row == row else row
 
 
 def read_shared_row(store: DocumentStore, digest: bytes) -> int | None:

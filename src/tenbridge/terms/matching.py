@@ -207,15 +207,15 @@ class RowMatcher:
             indexes := [each for each in indexes if self._first_name_index + each not in found_conditions]
         ):
             return
-        table, ranges, candidates = names.encode_table(indexes), names.encode_metadata_ranges(indexes), {}
+        table, candidates = names.encode_table(indexes), {}
+        holders = yield from self._narrow_rows(snapshots, names.encode_metadata_ranges(indexes))
         for shard, rows in snapshots.items():
             view = self._views[shard]
-            holders = select_rows(view, rows, ranges, self._released_fields) if ranges else None
             name_rows = select_name_rows(view, rows, table)
             if name_rows and len(indexes) == 1 and name_rows.live_count * len(snapshots) > max_read_count:
                 # Most texts have the words "a", "I" and "s", which are initials too.
                 name_rows = select_phrase_rows(view, name_rows, names.encode_adjacent_words(indexes[0]))
-            if selected_rows := unite_rows(name_rows, holders):
+            if selected_rows := unite_rows(name_rows, holders.get(shard)):
                 candidates[shard] = selected_rows
             yield
         if count_live_rows(candidates) > max_read_count and (middle := len(indexes) // 2):

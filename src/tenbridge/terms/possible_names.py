@@ -5,8 +5,9 @@ They are derived from the table of `terms/names.py`, so a request needs no furth
 
 import re
 from collections.abc import Iterable, Iterator
-from functools import lru_cache
+from functools import cache, lru_cache
 from itertools import islice, permutations
+from string import ascii_lowercase
 
 import numpy as np
 from numpy.typing import NDArray
@@ -15,7 +16,7 @@ from tenbridge.errors import LimitExceededError
 from tenbridge.terms.conditions import encode_identifier_ranges
 from tenbridge.terms.name_readings import ReadingFlag
 from tenbridge.terms.names import match_names
-from tenbridge.terms.text import join_terms
+from tenbridge.terms.text import hash_term, join_terms
 
 # As in `_native/terms_source/names.h`.
 _NAME_MASKS = ("words", "part_starts", "middle_words", "family_words", "other_words", "touching_words")
@@ -27,10 +28,14 @@ _WORD_KEY, _PREFIX_KEY, _INITIAL_KEY = 0, 2, 4
 _COUNT_BYTES = 8
 _READINGS_PER_NAME = 6
 _MAX_WORD_PAIRS = 256
+_MAX_HASH = 2**64 - 1
 
 # "Ilona and Peter Varga" names two people, and a payment message numbers the lines of a name.
 _CONJUNCTION = re.compile(r" (?:and|und|et|AND|UND|ET)(?=\s)")
 _LINE_NUMBER = re.compile(r"\n1/")
+_JOINING_DOT = re.compile(r"\.(?<=\b[A-Z]\.)(?=[A-Z]\b)")
+# A given and a family name may be in two fields.
+_SHORT_VALUE = re.compile(r"(?:^|(?<= ; ))[^\d;]{1,40}(?= ; |$)")
 _INNER_DOT = re.compile(r"\.(?<= [A-Z]\.)(?= [A-Z][a-z])")
 _WORD_WITH_SMALL_LETTER = re.compile(r"(?<!\S)[^\sa-z]*+[a-z]\S*")
 
@@ -60,9 +65,13 @@ class PossibleNames:
                     initial,
                     needs_capitals,
                 )
-        self._keys = _derive_keys(keys, self._names["words"], initial_words)
+        initial_keys = _create_joined_initials(
+            keys, self._names["part_starts"][::_READINGS_PER_NAME].tolist()
+        )
+        self._keys = np.concatenate([_derive_keys(keys, self._names["words"], initial_words), initial_keys])
+        self._keys = self._keys[np.lexsort((self._keys["bits"] % _MAX_NAME_COUNT, self._keys["hash"]))]
         self._readings = self.encode_table(self.indexes)
-        self._pairs = _hash_word_pairs(keys, owners)
+        self._metadata_keys = _group_metadata_keys(keys, names, owners)
 
     def encode_table(self, indexes: list[int]) -> bytes:
         """Return a table whose candidates include the texts with a possible match of one of those names."""
@@ -78,9 +87,10 @@ class PossibleNames:
         pairs = (pair for each in hashes_by_reading.values() for pair in permutations(each, 2))
         return join_terms(islice(pairs, _MAX_WORD_PAIRS))
 
-    def encode_metadata_ranges(self, indexes: Iterable[int]) -> bytes:
-        """Match at least the rows with one of those names in a metadata value."""
-        return encode_identifier_ranges({each for index in indexes for each in self._pairs.get(index, ())})
+    def encode_metadata_ranges(self, indexes: Iterable[int]) -> list[bytes]:
+        """Return two sets of ranges. A row with one of those names in its metadata has a key in each."""
+        groups = [self._metadata_keys[index] for index in indexes if index in self._metadata_keys]
+        return [encode_identifier_ranges({key for each in groups for key in each[side]}) for side in (0, 1)]
 
     def find_matches(self, text: str, metadata_values: str) -> set[int]:
         """Return the indexes of the names that a document may hold. They may include its certain ones."""
@@ -93,6 +103,7 @@ class PossibleNames:
         return self._keys[np.isin(self._owners[self._keys["bits"] % _MAX_NAME_COUNT], indexes)]
 
     def _match_readings(self, text: str, metadata_values: str) -> set[int]:
+        text = _JOINING_DOT.sub(". ", text)
         # Without its dot, the initial of "Maria R. Smith" is no end of a name.
         is_matched = np.frombuffer(match_names(_INNER_DOT.sub("", text), self._readings), np.uint8) > 0
         if (is_matched & self._needs_capitals).any():
@@ -101,7 +112,12 @@ class PossibleNames:
                 np.frombuffer(match_names(capitals, self._readings), np.uint8) > 0
             )
         other_text = _LINE_NUMBER.sub("\n", _CONJUNCTION.sub(" &", text))
-        matches = match_names(f"{other_text * (other_text != text)} ; {metadata_values}", self._table)
+        texts = [
+            other_text * (other_text != text),
+            metadata_values,
+            ", ".join(_SHORT_VALUE.findall(metadata_values)),
+        ]
+        matches = match_names(" ; ".join(texts), self._table)
         return {*self._owners[is_matched].tolist(), *(index for index in self.indexes if matches[index])}
 
 
@@ -159,6 +175,8 @@ def _derive_readings(
         yield create_name(words & ~first, middle_words & ~second, needs_boundary=True), 0, False
     if other_words & ~(first | last):
         yield create_name(words & ~last, 0, needs_boundary=not family_words), 0, bool(family_words)
+        # The last word may also be a second family name, as in "M. Garcia" for "Maria Garcia Lopez".
+        yield create_name(words & ~last, 0, needs_boundary=True), first, False
 
 
 def _derive_keys(
@@ -176,20 +194,44 @@ def _derive_keys(
     derived = np.empty(len(hashes), _KEY)
     derived["hash"] = hashes
     derived["bits"] = readings | np.where(is_initial, initial_bits, bits - bits % _MAX_NAME_COUNT)
-    order = np.lexsort((readings, hashes))
-    return np.asarray(derived[order][(is_initial | is_kept)[order]])
+    return np.asarray(derived[is_initial | is_kept])
 
 
-def _hash_word_pairs(keys: NDArray[np.void], owners: NDArray[np.int64]) -> dict[int, set[int]]:
-    """By index, the keys of `emit_word_pairs` in metadata_keys.c for a first word with each other one."""
-    bits = keys["bits"]
-    is_word = (bits >> _KIND_SHIFT & 7 == _WORD_KEY) & (bits >> _FIRST_SHIFT & 31 == bits >> _LAST_SHIFT & 31)
-    words = [
-        (each % _MAX_NAME_COUNT, each >> _FIRST_SHIFT & 31, value) for value, each in keys[is_word].tolist()
-    ]
-    first_hashes = {number: value for number, position, value in words if not position}
-    pairs: dict[int, set[int]] = {}
-    for number, position, value in words:
-        if position and number in first_hashes:
-            pairs.setdefault(int(owners[number]), set()).add((first_hashes[number] + value) % 2**64)
-    return pairs
+def _group_metadata_keys(
+    keys: NDArray[np.void], names: NDArray[np.void], owners: NDArray[np.int64]
+) -> dict[int, tuple[set[int], set[int]]]:
+    """By index, the keys of `emit_name_words` in metadata_keys.c for a first word, and for the others."""
+    main_words = (names["words"] & ~names["middle_words"] | names["other_words"]).tolist()
+    groups: dict[int, tuple[set[int], set[int]]] = {}
+    for value, bits in keys[keys["bits"] >> _KIND_SHIFT & 7 == _WORD_KEY].tolist():
+        number, first, last = bits % _MAX_NAME_COUNT, bits >> _FIRST_SHIFT & 31, bits >> _LAST_SHIFT & 31
+        first_keys, other_keys = groups.setdefault(int(owners[number]), (set(), set()))
+        if not first:
+            first_keys.add(value ^ _MAX_HASH)
+        if main_words[number] >> last & 1 and (first or main_words[number] >> last == 1):
+            other_keys.add(value ^ _MAX_HASH)
+    return groups
+
+
+def _create_joined_initials(keys: NDArray[np.void], part_starts: list[int]) -> NDArray[np.void]:
+    """Return the first readings' keys for "JR SMITH", where one word has the initials of two parts."""
+    letters: dict[tuple[int, int], str] = {
+        (bits % _MAX_NAME_COUNT, bits >> _FIRST_SHIFT & 31): _index_letters_by_hash().get(value, "")
+        for value, bits in keys[keys["bits"] >> _KIND_SHIFT & 7 == _PREFIX_KEY].tolist()
+    }
+    joined_keys = []
+    for number, mask in enumerate(part_starts):
+        starts = [index for index in range(mask.bit_length()) if mask >> index & 1]
+        if (
+            len(starts) > 2
+            and len(text := "".join(letters.get((number, each), "") for each in starts[:2])) == 2
+        ):
+            joined_keys.append(
+                (hash_term(text)[0], number * _READINGS_PER_NAME | starts[2] - 1 << _LAST_SHIFT)
+            )
+    return np.array(joined_keys, _KEY)
+
+
+@cache
+def _index_letters_by_hash() -> dict[int, str]:
+    return {hash_term(each)[0]: each for each in ascii_lowercase}

@@ -13,7 +13,7 @@
 #define MICROSECONDS_PER_DAY INT64_C(86400000000)
 
 enum { LEADING_DIGIT_COUNT = 14, GROUP_DIGIT_COUNT = 3, MAX_EXPONENT = 20000, DATE_LENGTH = 10 };
-enum { AMOUNT_FRACTION_DIGITS = 2, UUID_GROUPS = 5, MAX_UNCAPITALIZED_NAME_WORDS = 4 };
+enum { AMOUNT_FRACTION_DIGITS = 2, UUID_GROUPS = 5 };
 
 typedef struct {
     const char *next, *end;
@@ -233,24 +233,20 @@ static bool may_have_identifier(const Text *text) {
     return false;
 }
 
-/* A name in a value is a possible match. Two of its words, with at most one between them, give one key in either order.
- * In a longer value only capitalised words count, so that prose costs little memory. */
-static void emit_word_pairs(MetadataReader *reader) {
+/* A name in a value is a possible match. Its words' keys are inverted, so that no term matches them.
+ * A word with several digits is a code, and most of those would be keys of one row. */
+static void emit_name_words(MetadataReader *reader) {
     const Text *text = &reader->text;
-    bool is_short = text->end - text->words <= MAX_UNCAPITALIZED_NAME_WORDS;
-    for (const Word *first = text->words; first < text->end; first++) {
-        if (first->digit_count || !(is_short || first->is_capitalized)) continue;
-        for (const Word *second = first + 1; second < text->end && second <= first + 2 && !second->digit_count; second++)
-            if (is_short || second->is_capitalized)
-                reader->consume(reader->context, (KeyRange){create_identifier_field(first->hash + second->hash), reader->field, reader->field});
-    }
+    for (const Word *word = text->words; word < text->end; word++)
+        if (word->digit_count < word->length && word->digit_count <= 1 && !(word->is_group && find_uuid_start(text, word)))
+            reader->consume(reader->context, (KeyRange){create_identifier_field(~word->hash), reader->field, reader->field});
 }
 
 /* As in a text, a zero-width space has two readings. */
 static void emit_identifiers(MetadataReader *reader, Span value, bool emits_list_items) {
     if (!parse_value(reader, value, false)) return;
     if (emits_list_items) emit_list_items(reader);
-    emit_word_pairs(reader);
+    emit_name_words(reader);
     if (!may_have_identifier(&reader->text) || is_date_or_fraction(&reader->text)) return;
     emit_text_keys(&reader->text, emit_identifier_key, reader);
     if (reader->text.has_zero_width_space && parse_value(reader, value, true))

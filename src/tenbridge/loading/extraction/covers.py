@@ -12,7 +12,6 @@ MIN_COVER_WIDTH, MIN_COVER_HEIGHT = 15, 6
 _MAX_INDEX = 1 << 20
 _OPAQUE_ALPHA = 90_000
 _FILLS = ("{*}noFill", "{*}solidFill", "{*}gradFill", "{*}blipFill", "{*}pattFill", "{*}grpFill")
-_WHITE_COLORS = ("ffffff", "#ffffff", "#fff", "white", "window", "bg1", "lt1")
 _BLACK_COLORS = ("000000", "#000000", "#000", "black", "windowtext", "tx1", "dk1")
 _LINE_GEOMETRY = re.compile(r"line|\w+Connector\d")
 _VML_LENGTH = re.compile(r"(\d+(?:\.\d+)?)(pt|in|cm|mm|px)")
@@ -66,48 +65,50 @@ def _locate_anchor(anchor: Any, axis: Axis, name: str, coordinate: str) -> range
     return axis.list_covered_indexes((index, offset), read_marker("to", _MAX_INDEX), length)
 
 
-def may_cover_text(element: Any) -> bool:
+def may_cover_text(element: Any, *, is_in_body: bool) -> bool:
     """`element` holds a floating shape of a DOCX file, whose text has no position.
 
-    A text box and a framed white box belong to a layout or a form, unless they are black.
+    A text box, a shape behind the text and one in a header belong to the layout, unless they are black.
     """
-    for anchor in element.iterfind("{*}anchor"):
-        if not is_true(anchor.get("behindDoc")) and anchor.find("{*}wrapNone") is not None:
-            for shape in anchor.iter("{*}wsp"):
-                extent = next(iter(shape.findall("{*}spPr/{*}xfrm/{*}ext") + anchor.findall("{*}extent")))
-                size = (float(extent.get(each)) / POINT_EMU for each in ("cx", "cy"))
-                if _is_cover(shape, _find_fill_color(shape), _has_visible_outline(shape), *size):
+    for anchor in element.iterfind("{*}anchor[{*}wrapNone]"):
+        is_in_front = is_in_body and not is_true(anchor.get("behindDoc"))
+        for shape in anchor.iter("{*}wsp"):
+            extent = next(iter(shape.findall("{*}spPr/{*}xfrm/{*}ext") + anchor.findall("{*}extent")))
+            width, height = (float(extent.get(each)) / POINT_EMU for each in ("cx", "cy"))
+            if _is_cover(shape, _find_fill_color(shape), width, height, is_in_front=is_in_front):
+                return True
+            if (outline := shape.find("{*}spPr/{*}ln[@w]")) is not None:
+                color, thickness = (
+                    _find_color(outline, shape.find("{*}style/{*}lnRef")),
+                    float(outline.get("w")) / POINT_EMU,
+                )
+                if _is_cover(shape, color, width, thickness, is_in_front=is_in_front):
                     return True
-    return any(map(_is_vml_cover, element.iterchildren("{*}rect", "{*}roundrect", "{*}oval", "{*}shape")))
+    shapes = element.iterchildren("{*}rect", "{*}roundrect", "{*}oval", "{*}shape")
+    return any(_is_vml_cover(each, is_in_body=is_in_body) for each in shapes)
 
 
-def _is_cover(shape: Any, color: str | None, has_outline: bool, width: float, height: float) -> bool:
+def _is_cover(shape: Any, color: str | None, width: float, height: float, *, is_in_front: bool) -> bool:
     if color is None or width < MIN_COVER_WIDTH or height < MIN_COVER_HEIGHT:
         return False
     has_text = any((each.text or "").strip() for each in shape.iter("{*}t"))
-    return color in _BLACK_COLORS or not (has_text or (color in _WHITE_COLORS and has_outline))
+    return color in _BLACK_COLORS or (is_in_front and not has_text)
 
 
-def _is_vml_cover(shape: Any) -> bool:
+def _is_vml_cover(shape: Any, *, is_in_body: bool) -> bool:
     style = dict(each.partition(":")[::2] for each in shape.get("style", "").replace(" ", "").split(";"))
-    is_in_front = style.get("position") == "absolute" and not style.get("z-index", "").startswith("-")
     wraps_text = any(each.get("type", "none") != "none" for each in shape.iterchildren("{*}wrap"))
     is_opaque = shape.get("filled") not in ("f", "false") and shape.find("{*}fill[@opacity]") is None
     is_picture = next(shape.iterchildren("{*}imagedata", "{*}textpath"), None) is not None
-    if not (is_in_front and is_opaque) or wraps_text or is_picture or style.get("visibility") == "hidden":
+    is_shown = style.get("position") == "absolute" and style.get("visibility") != "hidden"
+    if not (is_shown and is_opaque) or wraps_text or is_picture:
         return False
     matches = (_VML_LENGTH.fullmatch(style.get(each, "")) for each in ("width", "height"))
-    size = (float(each[1]) * _POINTS_BY_UNIT[each[2]] if each else 0 for each in matches)
-    has_outline = (
-        shape.get("stroked") not in ("f", "false")
-        and _read_vml_color(shape, "strokecolor", "black") not in _WHITE_COLORS
-    )
-    return _is_cover(shape, _read_vml_color(shape, "fillcolor", "white"), has_outline, *size)
-
-
-def _read_vml_color(shape: Any, name: str, default: str) -> str:
-    """Word appends the theme's index, as in `black [3213]`."""
-    return str(shape.get(name, default)).partition(" ")[0].lower()
+    width, height = (float(each[1]) * _POINTS_BY_UNIT[each[2]] if each else 0 for each in matches)
+    # Word appends the theme's index, as in `black [3213]`.
+    color = shape.get("fillcolor", "white").partition(" ")[0].lower()
+    is_in_front = is_in_body and not style.get("z-index", "").startswith("-")
+    return _is_cover(shape, color, width, height, is_in_front=is_in_front)
 
 
 def _find_fill_color(shape: Any) -> str | None:
@@ -116,11 +117,6 @@ def _find_fill_color(shape: Any) -> str | None:
     if geometry is not None and _LINE_GEOMETRY.fullmatch(geometry.get("prst", "")):
         return None
     return _find_color(shape.find("{*}spPr"), shape.find("{*}style/{*}fillRef"))
-
-
-def _has_visible_outline(shape: Any) -> bool:
-    color = _find_color(shape.find("{*}spPr/{*}ln"), shape.find("{*}style/{*}lnRef"))
-    return color not in (None, *_WHITE_COLORS)
 
 
 def _find_color(properties: Any, style_reference: Any) -> str | None:
@@ -134,4 +130,9 @@ def _find_color(properties: Any, style_reference: Any) -> str | None:
         int(each.get("val")) < _OPAQUE_ALPHA for each in fill.iter("{*}alpha") if each.get("val").isdigit()
     ):
         return None
-    return str(next((each.get("val") for each in fill if each.get("val")), "other")).lower()
+    # `lumOff` makes a colour lighter.
+    return str(
+        next(
+            (each.get("val") for each in fill if each.get("val") and each.find("{*}lumOff") is None), "other"
+        )
+    ).lower()

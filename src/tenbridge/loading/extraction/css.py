@@ -16,6 +16,8 @@ _TRUE_CONDITIONS = ("", "only", "and", "screen", "all", "(prefers-color-scheme:l
 _SELECTOR_PART = re.compile(r"(#)[\w-]+|([.:][\w-]+|\[[^]\[]*\])|[\w-]+")
 _ZERO = re.compile(r"(?=\.?0)0*+\.?0*+([a-z]*|%)")
 _OFF_SCREEN = re.compile(r"-\d{3,}.*")
+_NEGATIVE_OFFSET = re.compile(r"-(?:\d\d|[1-9][\d.]*r?em)")
+_THIN_LENGTH = re.compile(r"[0-7](?:\.\d+)?px|0")
 _RELATIVE_SIZE = re.compile(r"[\d.]+(em|%)|inherit|smaller|larger")
 _FONT_SIZE = re.compile(r"(?<![\w./-])([\d.]++[a-z%]++|0|[a-z-]*?(?:small|medium|large))(?![\w.])")
 _BACKGROUND_TOKEN = re.compile(r"(?<![\w#-])(?:[\w-]++\([^()]*+\)?|#?[\w.%-]++)")
@@ -102,16 +104,21 @@ def derive_style(style: Style, attributes: dict[str, str | None], properties: di
     )
 
 
-def is_opaque_layer(style: Style, properties: dict[str, str]) -> bool:
-    """Return whether the element with `style` is filled, and may be placed over other elements."""
-    is_filled = _normalize_color(properties.get("background-color", _TRANSPARENT)) not in (
-        _TRANSPARENT,
-        "inherit",
+def may_cover_text(style: Style, properties: dict[str, str], node: Any) -> bool:
+    """Return whether `node`, which has `style`, is filled, and may be moved over other elements.
+
+    A rule covers nothing, and a layer with a text of its own belongs to the layout, unless it is black.
+    """
+    color = _normalize_color(properties.get("background-color", _TRANSPARENT))
+    is_moved = properties.get("position") in ("absolute", "fixed") or any(
+        _NEGATIVE_OFFSET.match(properties.get(each, ""))
+        for each in ("top", "left", "margin-top", "margin-left")
     )
-    is_in_front = properties.get("position") in ("absolute", "fixed") and not properties.get(
-        "z-index", ""
-    ).startswith("-")
-    return is_filled and is_in_front and not (style.is_removed or style.is_invisible)
+    is_rule = any(_THIN_LENGTH.fullmatch(properties.get(each, "")) for each in ("height", "width"))
+    is_shown = not (style.is_removed or style.is_invisible or properties.get("z-index", "").startswith("-"))
+    if color in (_TRANSPARENT, "inherit") or is_rule or not (is_moved and is_shown):
+        return False
+    return color == _BLACK or not node.text(strip=True)
 
 
 def _matches_screen(prelude: str) -> bool:

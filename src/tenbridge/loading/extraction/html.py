@@ -8,8 +8,8 @@ from selectolax.lexbor import LexborHTMLParser
 from tenbridge.loading.extraction.css import (
     Style,
     derive_style,
-    is_opaque_layer,
     match_style_sheets,
+    may_cover_text,
     resolve_properties,
 )
 from tenbridge.loading.extraction.omissions import Omissions
@@ -45,7 +45,7 @@ def read_html(source: str, omissions: Omissions) -> str:
             attributes = node.attributes
             properties = resolve_properties(rules.pop(node.mem_id, {}), attributes.get("style") or "")
             style = derive_style(style, attributes, properties)
-            if is_opaque_layer(style, properties) and not node.text(strip=True):
+            if "background-color" in properties and may_cover_text(style, properties, node):
                 omissions.add_cover("the HTML text")
             separator = _select_separator(tag, properties.get("display"))
             texts.append(" | " if tag in ("td", "th") else separator)

@@ -5,6 +5,7 @@ import math
 import re
 import unicodedata
 from collections.abc import Iterator
+from itertools import compress
 from typing import Any
 
 import numpy as np
@@ -21,7 +22,9 @@ _MIN_COVER_POINTS = 3
 _MAX_COVERING_IMAGE_SHARE = 0.9
 # A path with no more segments is a rule or a frame, and not the outline of a text.
 _MAX_FRAME_SEGMENTS = 6
-_UNPAINTED_MODES = (raw.FPDF_TEXTRENDERMODE_INVISIBLE, raw.FPDF_TEXTRENDERMODE_CLIP)
+# By render mode: fill, stroke, both and neither. The next four modes also clip.
+_FILL, _STROKE = raw.FPDFPageObj_GetFillColor, raw.FPDFPageObj_GetStrokeColor
+_COLOR_READERS = ((_FILL,), (_STROKE,), (_FILL, _STROKE), ())
 # Text is invisible if this share of its background has its colour. A rule or an underline crosses the rest.
 _MIN_BACKGROUND_SHARE = 0.7
 _BLACK, _UNPAINTED = (0, 0, 0), ()
@@ -135,7 +138,7 @@ class PageGlyphs:
         Unpainted text is that of an OCR program only where an image or an outline may show its words.
         """
         texts = [each for each in page_objects if each.type == raw.FPDF_PAGEOBJ_TEXT]
-        colors = list(map(_read_fill_color, texts))
+        colors = list(map(_read_text_color, texts))
         if len(set(colors)) == 1 and colors[0] == _BLACK:
             return []
         painted_texts = [each.raw for each, color in zip(texts, colors, strict=True) if color != _UNPAINTED]
@@ -162,8 +165,10 @@ class PageGlyphs:
             if color == _UNPAINTED:
                 is_recognized = _overlaps_any(get_page_bounds(each), backdrops.reshape(-1, 4))
                 (recognized_indexes if is_recognized else colorless_indexes).extend(own_indexes)
-            elif color in shares and shares[color][own_indexes].mean() >= _MIN_BACKGROUND_SHARE:
-                colorless_indexes += own_indexes
+            elif color in shares:
+                colorless_indexes += _select_runs(
+                    own_indexes, shares[color][own_indexes] >= _MIN_BACKGROUND_SHARE
+                )
         if recognized_indexes and painted_texts:
             colorless_indexes += self._list_missing_indexes(background, np.unique(recognized_indexes))
         return colorless_indexes
@@ -233,19 +238,31 @@ def _overlaps_any(bounds: Rectangle, others: NDArray[np.float64]) -> bool:
     return bool(((others[:, :2] < bounds[2:]) & (others[:, 2:] > bounds[:2])).all(axis=1).any())
 
 
+def _select_runs(indexes: list[int], is_colorless: NDArray[np.bool_]) -> list[int]:
+    """One character of a longer text, such as a hyphen, may merely lie on a rule."""
+    neighbors = np.pad(is_colorless, 1)
+    is_in_run = is_colorless & (neighbors[:-2] | neighbors[2:])
+    return indexes if is_colorless.mean() >= _MIN_BACKGROUND_SHARE else list(compress(indexes, is_in_run))
+
+
 def _is_painted(text_object: Any) -> bool:
-    return _read_fill_color(text_object) != _UNPAINTED
+    return _read_text_color(text_object) != _UNPAINTED
 
 
-def _read_fill_color(text_object: Any) -> tuple[int, ...] | None:
-    """Return red, green and blue, or `_UNPAINTED`, or None if the text has a stroke or an unknown fill."""
-    mode, channels = raw.FPDFTextObj_GetTextRenderMode(text_object), [ctypes.c_uint() for _ in range(4)]
-    if mode in _UNPAINTED_MODES:
-        return _UNPAINTED
-    if mode != raw.FPDF_TEXTRENDERMODE_FILL or not raw.FPDFPageObj_GetFillColor(text_object, *channels):
-        return None
-    *color, alpha = (each.value for each in channels)
-    return tuple(color) if alpha > _MAX_UNIFORM_CONTRAST else _UNPAINTED
+def _read_text_color(text_object: Any) -> tuple[int, ...] | None:
+    """Return red, green and blue, or `_UNPAINTED`, or None if the text has two colours or an unknown one."""
+    mode, channels, colors = (
+        raw.FPDFTextObj_GetTextRenderMode(text_object),
+        [ctypes.c_uint() for _ in range(4)],
+        set(),
+    )
+    for read_color in _COLOR_READERS[max(mode, 0) % len(_COLOR_READERS)]:
+        if not read_color(text_object, *channels):
+            return None
+        *color, alpha = (each.value for each in channels)
+        if alpha > _MAX_UNIFORM_CONTRAST:
+            colors.add(tuple(color))
+    return None if len(colors) > 1 else next(iter(colors), _UNPAINTED)
 
 
 def _may_show_words(page_object: Any) -> bool:

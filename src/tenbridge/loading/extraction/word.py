@@ -190,8 +190,9 @@ class _DocumentReader:
         is_hidden = any(is_true(each.get("hidden")) for each in element.iterfind("*/{*}docPr")) or any(
             "visibility:hidden" in each.get("style", "").replace(" ", "") for each in element
         )
-        # The shapes of a header lie behind the body.
-        if not is_hidden and element.getroottree().getroot() is self._root and may_cover_text(element):
+        if not is_hidden and may_cover_text(
+            element, is_in_body=element.getroottree().getroot() is self._root
+        ):
             self._omissions.add_cover("the document")
         return self._omissions.filter_hidden_text(text, "a hidden shape") if is_hidden else text
 

@@ -40,6 +40,8 @@ _CHARACTER_ESCAPE = re.compile(r"_x([0-9A-Fa-f]{4})_")
 _FORMAT_TOKEN = re.compile(r'(0)|"([^"]*)"|\\(.)|([-+ ():/])|\[[^]<>=]*\]|(.)')
 # A section of a format without a placeholder: only fill characters, literals and colours.
 _BLANK_SECTION = re.compile(r'(?:[*_\\].|"[^"]*"|\[[A-Za-z]{3,}\d*\]|[ -])*')
+# By alignment, the share of a long text's surplus that lies to the left of its cell.
+_LEFTWARD_SHARES = {"center": 0.5, "right": 1}
 _COLOR_NAMES = {
     **dict.fromkeys([("rgb", "FFFFFF"), ("theme", 0), ("indexed", 1), ("indexed", 9)], "white"),
     **dict.fromkeys([("rgb", "000000"), ("theme", 1), ("indexed", 0), ("indexed", 8)], "black"),
@@ -170,6 +172,11 @@ def _read_rows(
     covers = [
         each for drawing in drawings for each in list_covered_cells(drawing, layout.rows, layout.columns)
     ]
+    # A merged cell's text may be anywhere in its range.
+    merged_areas = [
+        (range(top - 1, bottom), range(left - 1, right)) for left, top, right, bottom in pending_ranges
+    ]
+    covers += [area for area in merged_areas if any(all(map(_intersects, area, each)) for each in covers)]
     covers.sort(key=lambda each: each[0].start, reverse=True)
     current_covers: list[tuple[range, range]] = []
     # The stated dimensions are often wrong, and would cut off rows.
@@ -214,23 +221,28 @@ def _read_rows(
             yield row
 
 
+def _intersects(first: range, second: range) -> bool:
+    return max(first.start, second.start) < min(first.stop, second.stop)
+
+
 def _list_covered_indexes(
     row: SheetRow, source_cells: Any, column_indexes: range, columns: Axis
 ) -> list[int]:
-    """A merged cell extends over its copies, and an unwrapped text over the empty cells to its right."""
-    cells, start = row.cells, column_indexes.start
+    """An unwrapped text extends over the empty cells beside it, in the direction of its alignment."""
+    cells, start, stop = row.cells, column_indexes.start, column_indexes.stop
     indexes = [index for index in column_indexes[: max(len(cells) - start, 0)] if cells[index] is not None]
-    if start in row.left_copy_indexes:
-        return indexes + [index for index in range(start) if cells[index] == cells[start]]
-    left_indexes = [index for index, cell in enumerate(source_cells[:start]) if cell.value is not None]
-    if column_indexes and start not in indexes and left_indexes:
-        cell, width = source_cells[left_indexes[-1]], columns.measure_span(left_indexes[-1], start)
-        if (
-            type(cell.value) is str
-            and CHARACTER_POINTS * len(cell.value) > width
-            and not cell.alignment.wrap_text
-        ):
-            indexes.append(left_indexes[-1])
+    filled_indexes = [
+        index for index, cell in enumerate(source_cells) if cell.value is not None and column_indexes
+    ]
+    left_indexes = [index for index in filled_indexes if index <= start][-1:]
+    right_indexes = [index for index in filled_indexes if index >= stop - 1][:1]
+    for index in {*left_indexes, *right_indexes}.difference(indexes):
+        cell, is_left = source_cells[index], index < start
+        if type(cell.value) is str and not cell.alignment.wrap_text:
+            surplus = CHARACTER_POINTS * len(cell.value) - columns.measure_span(index, index + 1)
+            leftward_share = _LEFTWARD_SHARES.get(cell.alignment.horizontal, 0)
+            gap = columns.measure_span(index + 1, start) if is_left else columns.measure_span(stop, index)
+            indexes += [index] * (surplus * (1 - leftward_share if is_left else leftward_share) > gap)
     return indexes
 
 

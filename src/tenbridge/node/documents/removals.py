@@ -36,6 +36,7 @@ from tenbridge.storage.document_store import DocumentReader, DocumentStore
 from tenbridge.storage.removals import (
     find_imported_index,
     find_logged_index,
+    find_unconditional_row,
     read_backup_generation,
     read_deletion_term,
     read_removals,
@@ -180,7 +181,8 @@ def _is_retained(view: _ShardView, removal: Removal) -> bool:
 def _lacks_removal(view: _ShardView, row: int, removal: Removal) -> bool:
     """Return whether the live `row` is visible only because `removal` is lost."""
     is_shared, document_id = view.shared_rows.is_live(row), view.rows.get_id(row)
-    if _precedes_removal(view, row, removal):
+    first_row = row if removal.kind == "private" else find_unconditional_row(view.store, document_id, row)
+    if _precedes_removal(view, first_row, removal):
         return is_shared or removal.kind != "private"
     would_be_private = removal.kind == "private" or view.default_private
     if not (is_shared and would_be_private) or is_chunk_id(document_id.decode()):

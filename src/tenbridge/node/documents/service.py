@@ -228,13 +228,6 @@ class DocumentService:
         replica.require_writable()
         await update_sharing_rules(self._shards, replica)
         await self._loss_guard.require_record_links(replica, [document.id for document in documents])
-        if any(
-            each is True for each in request.if_exists.values()
-        ) and await self._loss_guard.read_closed_reason(replica):
-            raise UnavailableError(
-                "a loss of data may have revived deleted documents, so if_exists=true is refused until "
-                "`tenbridge policy reopen`; omit it to repeat a lost write"
-            )
         vectors, features = await self.embed_documents(replica, [document.text for document in documents])
         ids = [document.id.encode() for document in documents]
         private_indexes = [index for index, document in enumerate(documents) if document.private]
