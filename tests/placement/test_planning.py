@@ -161,6 +161,7 @@ def test_site_with_two_replicas_cannot_be_resized():
 def test_blockers_name_what_a_voter_lacks():
     site = SiteModel(0, 3)
     site.resize(range(6))
+    site.run_step()
     reports = site.create_reports()
     reports["n0"].replicas.update({1: ReplicaReport("segments"), 2: ReplicaReport("documents")})
     assert describe_placement(site.placement, reports, False, 0).blockers == [
