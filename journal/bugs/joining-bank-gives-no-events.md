@@ -6,6 +6,8 @@
 
 **Fix.** A watch stores a digest of each member's name at its creation. All matches of any other bank are new.
 
+The members are those of the rollout record, which searches use. A first version took the consortium file, which lists a joining bank hours earlier, and a tester found that.
+
 **Rejected.** Storing the names: 50,000 watches would hold two million strings. A start time of 0 for that bank: its restored rows have no time, and would stay old.
 
 **Cost.** 4 bytes per member and watch, from feature level 2 on. A broad watch gets an event for each of the new bank's matches, as when a share filter is widened.

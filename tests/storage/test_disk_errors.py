@@ -11,6 +11,7 @@ from unittest.mock import Mock
 import pytest
 
 from tenbridge.errors import CorruptionError
+from tenbridge.protocol.documents import Document
 from tenbridge.protocol.versions import READ_MODEL
 from tenbridge.replication.messages import Position
 from tenbridge.replication.segments import SegmentedLog
@@ -20,6 +21,7 @@ from tenbridge.storage.placement import read_placement
 from tenbridge.storage.record_file import RECORD_FILE, RecordFile
 from tenbridge.storage.state_file import StateFile
 from tests.replication.test_segments import write_entries
+from tests.terms.support import TermShard
 
 
 class UnreadableFile(io.FileIO):
@@ -67,6 +69,21 @@ def test_unreadable_state_file_counts_as_a_corrupt_one(tmp_path, monkeypatch):
     assert not SegmentedLog(tmp_path / "log", 300).load().entries
     with pytest.raises(CorruptionError, match="generation is corrupt"):
         read_generation(tmp_path)
+
+
+def test_unreadable_term_segment_is_built_again(tmp_path, monkeypatch):
+    shard = TermShard(tmp_path)
+    shard.put_documents(
+        [Document(str(index), "heron" if index == 7 else "other text") for index in range(2_000)]
+    )
+    shard.run_jobs()
+    (damaged_path,) = tmp_path.rglob("*.terms*")
+    fail_reads(monkeypatch, damaged_path)
+    shard.reopen_terms()
+    assert not damaged_path.exists()
+    monkeypatch.undo()
+    shard.run_jobs()
+    assert list(shard.find_word("heron")) == ["7"]
 
 
 @pytest.mark.parametrize(("model_bytes", "required_bytes"), [(100, 200), (5_000, 6_000)])

@@ -1,5 +1,6 @@
 """One shard's term index: a chain of immutable parts that covers every applied row."""
 
+import errno
 import logging
 import math
 from collections.abc import Callable, Iterator, Sequence
@@ -431,7 +432,9 @@ def _load_segments(directory: Path, on_damage: Callable[[], object]) -> list[Seg
     for path in filter(Path.is_file, list_matching_paths(directory, r"\d+-\d+\.terms\d+")):
         try:
             segments.append(load_segment(path, on_damage))
-        except CorruptionError as error:
-            logger.warning("discarding a file: %s", error)
+        except (CorruptionError, OSError) as error:
+            if isinstance(error, OSError) and error.errno != errno.EIO:
+                raise
+            logger.warning("discarding the file %s: %s", path, error)
             path.unlink()
     return segments

@@ -100,8 +100,9 @@ class WatchRegistry:
         clock = self._shards.clock
         watch = replace(watch, created_at=clock.read_wall_time(), failing_sites=failing_sites)
         if self._replica.state.store.feature_level >= EXCHANGE_CLOCKS.since_level:
-            # A watch can name only members, also one that its gateway has loaded before this node.
-            member_digests = b"".join(map(hash_member, watch.sites or (lane.site for lane in lanes)))
+            # Searches omit a joining bank until the record lists it, although the consortium file does.
+            record = self._replica.record
+            member_digests = b"".join(map(hash_member, record.members)) if record else None
             watch = replace(watch, steady_created_at=clock.read_time(), member_digests=member_digests)
         number = await self._commit_command(caller, AddWatchCommand(watch), watch.watch_id.encode())
         # A retry waits as long as the first attempt would have.
