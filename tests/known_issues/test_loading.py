@@ -91,3 +91,11 @@ def test_embedded_table_with_one_row_and_two_plain_headers_shares_no_private_row
     text, _ = read_file(tmp_path, ".txt", "Informant\tPrivate\nVarga\tYes")
     with detect_known_issue():
         assert "Varga" not in text
+
+
+@pytest.mark.xfail(reason="the same text is a table with a private row", raises=KnownIssueError, strict=True)
+def test_form_with_three_columns_is_loaded(tmp_path):
+    text = "Account type\tPrivate\tverified\nPEP\tNo\tchecked\nResident\tYes\tchecked"
+    loaded_text, _ = read_file(tmp_path, ".txt", text)
+    with detect_known_issue():
+        assert loaded_text == text

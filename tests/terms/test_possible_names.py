@@ -66,6 +66,11 @@ def classify_name(shard, name, text="", metadata=None, released_fields=None):
         ("Maria Rossi", "paid to P. Rossi and M. Bianchi", MISS),
         ("Maria Rossi", "paid to Maria R. Smith", MISS),
         ("Maria Rossi", "paid to M. R. today", MISS),
+        *(
+            (each, "A small fee. I will take the shop's cash at a price", MISS)
+            for each in ("Anna Small", "Ian Will", "Susan Cash", "Amy Price")
+        ),
+        ("Maria Rossi", "paid to m rossi today", POSSIBLE),
         ("Nordvik Trading Ltd", "paid to N. Trading Ltd", MISS),
         ("Barrister Ngozi Eze", "paid to Ngozi Eze today", POSSIBLE),
         ("Barrister Ngozi Eze", "paid to Chioma Ngozi Eze today", MISS),
@@ -135,3 +140,11 @@ def test_common_name_leaves_no_other_name_undecided(tmp_path, monkeypatch):
     )
     names = ["Anna Smith", "Kemi Okafor", "Zoe Katzmann", "Absent Person", "Maria Rossi"]
     assert search_names(shard, names) == (0, ["Zoe Katzmann", "Maria Rossi"])
+
+
+def test_frequent_metadata_value_is_no_possible_match_of_a_similar_name(tmp_path, monkeypatch):
+    monkeypatch.setattr(matching, "MAX_PROBE_READ_COUNT", 4)
+    metadata = msgspec.json.encode({"bank": "Bank of England", "customer": "Maria Rossi"})
+    (shard := TermShard(tmp_path)).put_documents([Document(str(index), "", metadata) for index in range(20)])
+    assert search_names(shard, ["Bank of Nordvik"]) == (0, [])
+    assert search_names(shard, ["ROSSI MARIA ANNA"]) == (0, ["ROSSI MARIA ANNA"])

@@ -200,19 +200,26 @@ class RowMatcher:
             if (yield from self._has_match(subtract_rows(rows, exact_rows), terms)):
                 self.possible_conditions.add(index)
 
-    def _probe_names(self, snapshots: Snapshots, indexes: list[int], max_read_count: int) -> Steps[None]:
-        """Too many candidates are divided by name, so that a common name leaves no other one undecided."""
+    def _probe_names(
+        self, snapshots: Snapshots, indexes: list[int], max_read_count: int, *, is_narrowed: bool = False
+    ) -> Steps[None]:
+        """Too many candidates are divided by name, so that a common name leaves no other one undecided.
+
+        If those of one name are still too many, its further reads need adjacent words, or its last one.
+        """
         names, found_conditions = derive_possible_names(self.selection.names), self.possible_conditions
         if not (
             indexes := [each for each in indexes if self._first_name_index + each not in found_conditions]
         ):
             return
         table, candidates = names.encode_table(indexes), {}
-        holders = yield from self._narrow_rows(snapshots, names.encode_metadata_ranges(indexes))
+        holders = yield from self._narrow_rows(
+            snapshots, names.encode_metadata_ranges(indexes)[: 2 + is_narrowed]
+        )
         for shard, rows in snapshots.items():
             view = self._views[shard]
             name_rows = select_name_rows(view, rows, table)
-            if name_rows and len(indexes) == 1 and name_rows.live_count * len(snapshots) > max_read_count:
+            if name_rows and is_narrowed:
                 # Most texts have the words "a", "I" and "s", which are initials too.
                 name_rows = select_phrase_rows(view, name_rows, names.encode_adjacent_words(indexes[0]))
             if selected_rows := unite_rows(name_rows, holders.get(shard)):
@@ -224,9 +231,13 @@ class RowMatcher:
             return
         conditions = {self._first_name_index + each for each in indexes}
         for read_count, (shard, row) in enumerate(list_live_rows(candidates)):
-            if read_count == max_read_count:
-                found_conditions |= conditions
             if conditions <= found_conditions:
+                return
+            if read_count == max_read_count:
+                if is_narrowed:
+                    found_conditions |= conditions
+                else:
+                    yield from self._probe_names(candidates, indexes, max_read_count, is_narrowed=True)
                 return
             self._record_possible_names((shard, row), self._readers[shard].read_documents([row])[0])
             yield

@@ -36,6 +36,8 @@ _LINE_NUMBER = re.compile(r"\n1/")
 _JOINING_DOT = re.compile(r"\.(?<=\b[A-Z]\.)(?=[A-Z]\b)")
 # A given and a family name may be in two fields.
 _SHORT_VALUE = re.compile(r"(?:^|(?<= ; ))[^\d;]{1,40}(?= ; |$)")
+# These letters are no initials: "a small fee", "I will", "the shop's cash".
+_ONE_LETTER_WORD = re.compile(r"\b[aAiI](?= [a-z])|['\u2019][a-z]\b")
 _INNER_DOT = re.compile(r"\.(?<= [A-Z]\.)(?= [A-Z][a-z])")
 _WORD_WITH_SMALL_LETTER = re.compile(r"(?<!\S)[^\sa-z]*+[a-z]\S*")
 
@@ -88,9 +90,9 @@ class PossibleNames:
         return join_terms(islice(pairs, _MAX_WORD_PAIRS))
 
     def encode_metadata_ranges(self, indexes: Iterable[int]) -> list[bytes]:
-        """Return two sets of ranges. A row with one of those names in its metadata has a key in each."""
+        """Return three sets of ranges. A name in metadata has a key in the first two, and mostly in all."""
         groups = [self._metadata_keys[index] for index in indexes if index in self._metadata_keys]
-        return [encode_identifier_ranges({key for each in groups for key in each[side]}) for side in (0, 1)]
+        return [encode_identifier_ranges({key for each in groups for key in each[side]}) for side in range(3)]
 
     def find_matches(self, text: str, metadata_values: str) -> set[int]:
         """Return the indexes of the names that a document may hold. They may include its certain ones."""
@@ -105,7 +107,12 @@ class PossibleNames:
     def _match_readings(self, text: str, metadata_values: str) -> set[int]:
         text = _JOINING_DOT.sub(". ", text)
         # Without its dot, the initial of "Maria R. Smith" is no end of a name.
-        is_matched = np.frombuffer(match_names(_INNER_DOT.sub("", text), self._readings), np.uint8) > 0
+        is_matched = (
+            np.frombuffer(
+                match_names(_INNER_DOT.sub("", _ONE_LETTER_WORD.sub(";", text)), self._readings), np.uint8
+            )
+            > 0
+        )
         if (is_matched & self._needs_capitals).any():
             capitals = _WORD_WITH_SMALL_LETTER.sub(";", text)
             is_matched &= ~self._needs_capitals | (
@@ -199,17 +206,19 @@ def _derive_keys(
 
 def _group_metadata_keys(
     keys: NDArray[np.void], names: NDArray[np.void], owners: NDArray[np.int64]
-) -> dict[int, tuple[set[int], set[int]]]:
-    """By index, the keys of `emit_name_words` in metadata_keys.c for a first word, and for the others."""
+) -> dict[int, tuple[set[int], ...]]:
+    """By index, the keys of `emit_name_words` in metadata_keys.c for its first, other and last words."""
     main_words = (names["words"] & ~names["middle_words"] | names["other_words"]).tolist()
-    groups: dict[int, tuple[set[int], set[int]]] = {}
+    groups: dict[int, tuple[set[int], ...]] = {}
     for value, bits in keys[keys["bits"] >> _KIND_SHIFT & 7 == _WORD_KEY].tolist():
         number, first, last = bits % _MAX_NAME_COUNT, bits >> _FIRST_SHIFT & 31, bits >> _LAST_SHIFT & 31
-        first_keys, other_keys = groups.setdefault(int(owners[number]), (set(), set()))
+        first_keys, other_keys, last_keys = groups.setdefault(int(owners[number]), (set(), set(), set()))
         if not first:
             first_keys.add(value ^ _MAX_HASH)
         if main_words[number] >> last & 1 and (first or main_words[number] >> last == 1):
             other_keys.add(value ^ _MAX_HASH)
+        if main_words[number] >> last == 1:
+            last_keys.add(value ^ _MAX_HASH)
     return groups
 
 
