@@ -4,10 +4,10 @@
 
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
-| A put with `if_exists: true` succeeded on a deleted record that a restore had brought back, and the site then reopened with it | A put settles a lost delete, and its condition was decided on the revived state | While a loss has closed the site, such a put gets a retryable 503 | `test_put_for_an_existing_record_does_not_adopt_a_revived_one` |
+| A put with `if_exists: true` or `if_revision` succeeded on a deleted record that a restore had brought back, and the site then reopened with it | A put settles a lost delete, and its condition was decided on the revived state | In a shard that has lost data, such a put records the row on which it depends, and the check judges that row | `test_put_for_an_existing_record_does_not_adopt_a_revived_one` |
 | A reopening with `--accept-revived` was refused for a further loss, but had already accepted that loss's items | They were forgotten before the closure's id was compared | An outdated id accepts nothing | `test_refused_reopening_accepts_no_revived_item` |
 | A reopening without `if_closure_id` could commit after a loss that followed its check | The check and the change were not tied | The gateway adds the id of the closure that it checked | `test_reopening_does_not_apply_to_a_loss_that_follows_its_check` |
 
-**Rejected.** Accepting after the reopening has committed: gateways answer these checks only while the site is closed. A 409 for the put: its caller would take the record for deleted, and drop a valid update.
+**Rejected.** Accepting after the reopening has committed: gateways answer these checks only while the site is closed. Refusing conditional puts while the site is closed, which was the first fix: a tester passed it with `if_revision`, which the loader needs in order to repeat lost writes.
 
-**Cost.** Such updates wait for the reopening. In a shard that has ever lost data, each reads the policy from shard 0.
+**Cost.** One small entry per conditionally updated record, in a shard that has ever lost data. A numbered row that `load` saves again over its revived copy is still listed.

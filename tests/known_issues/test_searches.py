@@ -43,6 +43,11 @@ def test_nickname_or_transliteration_is_a_hit_or_a_possible_match(tmp_path, name
     assert classify_name(TermShard(tmp_path), name, text) != "miss"
 
 
+@pytest.mark.xfail(reason="metadata has keys only for whole words", raises=AssertionError, strict=True)
+def test_initial_in_metadata_is_a_possible_match(tmp_path):
+    assert classify_name(TermShard(tmp_path), "Maria Rossi", "A note", {"customer": "M. Rossi"}) != "miss"
+
+
 @pytest.mark.xfail(reason="calibration sees too few such rows", raises=KnownIssueError, strict=True)
 def test_dense_search_finds_the_remarks_of_a_rare_template(tmp_path):
     """In 1% of the rows, a topic decides the lists, and five rows share each remark."""
