@@ -65,3 +65,5 @@ While a node gets five searches a second, its limit is now 256 KiB, so each lead
 
 In the same runs, p99 was 42, 41 and 37 ms during a round, 18 to 24 during the build, and 15, 16 and 16 around the cutover. No search failed. These sites have no delay between them, so a distant bank adds its round trip.
 What remains is one entry's 12 ms, and about 17 ms on the event loop. Nodes that share their cores with other load can still exceed 100 ms: two runs on the shared machine had 121 and 55, against 102 and 61.
+The budget's minimum is part of that (`test_bulk_load_keeps_slowing_while_searches_saturate_the_event_loop` is an expected failure). Without it, a load would pass only at its 15 s limit, all at once.
+A leader can now [split an entry](bugs/puts-are-paced-by-count.md), which could shorten those 12 and 17 ms too. That was not tried for prose, because no machine was quiet enough to measure a p99.

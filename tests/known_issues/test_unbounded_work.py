@@ -4,6 +4,7 @@ from unittest.mock import MagicMock, Mock
 
 import pytest
 
+from tenbridge.background_budget import BackgroundBudget
 from tenbridge.client.pacing import BatchPacer
 from tenbridge.gateway.writes.writer import BULK_WRITE_TIMEOUT_S
 from tenbridge.security.quotas import QuotaLedger
@@ -54,3 +55,14 @@ def test_work_of_a_share_filter_change_does_not_grow_with_the_approvals():
     small_count, large_count = count_reads(1_100), count_reads(2_200)
     with detect_known_issue():
         assert large_count <= small_count
+
+
+@pytest.mark.xfail(reason="the budget has a minimum rate", raises=KnownIssueError, strict=True)
+def test_bulk_load_keeps_slowing_while_searches_saturate_the_event_loop():
+    budget, rates = BackgroundBudget(), [100e6]
+    budget.record_search()
+    for _ in range(10):
+        budget._update_rate(rates[-1], loop_share=1.0)
+        rates.append(budget.bytes_per_s)
+    with detect_known_issue():
+        assert rates[-1] < rates[-2]
