@@ -15,6 +15,7 @@ import uvloop
 from tenbridge.errors import ConfigurationError, TenbridgeError
 from tenbridge.logs import configure_logging, log_event_loop_error
 from tenbridge.resolver import ResolvingLoop
+from tenbridge.thread_watchdog import start_thread_watchdog
 
 logger = logging.getLogger(__name__)
 
@@ -65,6 +66,7 @@ def run_service(name: str, serve: Callable[[asyncio.Event], Awaitable[None]]) ->
     resource.setrlimit(resource.RLIMIT_NOFILE, (max_open_files, max_open_files))
     # The event loop waits this long for the GIL after each system call, while another thread runs Python.
     sys.setswitchinterval(GIL_SWITCH_INTERVAL_S)
+    start_thread_watchdog()
     # A full collection over the imported modules would pause the event loop for tens of milliseconds.
     gc.freeze()
     try:

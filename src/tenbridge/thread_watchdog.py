@@ -1,0 +1,39 @@
+"""Ends a process in which `Thread.start` waits for ever.
+
+A new thread that runs out of memory dies before it signals its start, and CPython waits without a timeout.
+Thread pools start their threads from the event loop, so the process would live on without serving.
+"""
+
+import os
+import sys
+import threading
+import time
+from contextlib import suppress
+from traceback import walk_stack
+from types import FrameType
+
+CHECK_INTERVAL_S = 2.0
+# Checks are counted, so that a pause of the process is no hang.
+HUNG_CHECK_COUNT = 10
+_MESSAGE = b"error: a new thread has not started, probably for lack of memory\n"
+
+
+def start_thread_watchdog() -> None:
+    threading.Thread(target=_monitor_thread_starts, name="thread watchdog", daemon=True).start()
+
+
+def _list_start_calls() -> list[FrameType]:
+    frames = (frame for top in sys._current_frames().values() for frame, _ in walk_stack(top))
+    return [frame for frame in frames if frame.f_code is threading.Thread.start.__code__]
+
+
+def _monitor_thread_starts() -> None:
+    check_counts: dict[FrameType, int] = {}
+    while True:
+        with suppress(MemoryError):
+            time.sleep(CHECK_INTERVAL_S)
+            check_counts = {frame: check_counts.get(frame, 0) + 1 for frame in _list_start_calls()}
+            if max(check_counts.values(), default=0) >= HUNG_CHECK_COUNT:
+                with suppress(OSError):
+                    os.write(sys.stderr.fileno(), _MESSAGE)
+                os._exit(1)
