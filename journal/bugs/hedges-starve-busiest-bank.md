@@ -34,6 +34,9 @@ Without dead nodes, seeds 101 to 132 gave 167 and 166 ms, and 101 with both at 3
 | One site hedge instead of two; a smaller budget | 373 and 381 ms, where both fixes gave 320 |
 | No site hedges | No miss, but p99 is never below 265 ms |
 
+**On real processes, no gain was shown.** On an idle 32-core machine, `benchmarks.site_collapse --sites 10 --banks 6 --node-cores 1 --competitors 5 --documents 5000 --rates 900 --kill-node` missed 23% and 31% before
+(a third run timed out), and 23%, 15% and 32% after. That load exceeds what the two nodes can serve, and both are paused together, so it does not test these rules.
+
 **Open.** The series was not repeated. A site hedge still repeats the scans of all sets, now in their spare time. And the last node of a set refuses a scan that would wait for a quarter of its timeout, although
 no replica can take it: `test_last_node_of_a_set_serves_a_backlog_that_fits_in_the_timeout` in `tests/search/test_overload.py` is the expected failure.
 

@@ -29,7 +29,8 @@ The same client sent the fault check's burst eight times to each of three consor
 
 The third and fourth rows were not measured apart. Without a paused site or the loops, all rows cost 2% of a burst's answers.
 
-**Cost.** While its loop lags, a gateway lists a slow site that it does not need as missing up to a quarter of the timeout sooner.
+**Cost.** None was measurable per search. With all fixes for overload, `benchmarks.gateway_load --rates 700` on an idle machine took 0.94, 0.97 and 0.95 ms of CPU time, and 1.16, 0.92 and 1.01 without them, alternated.
+While its loop lags, a gateway lists a slow site that it does not need as missing up to a quarter of the timeout sooner.
 
 **Two faults of the first version.** It took the wait in the kernel for the length of the turns, so one pause of a third of the timeout refused searches that had time left. And the requests of one long turn
 now had different deadlines, so they formed more batches, which lengthened the next turn. Such requests now share a batch if that costs at most a quarter of their time.

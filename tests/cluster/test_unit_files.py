@@ -56,6 +56,12 @@ def test_unit_permits_the_audit_directory_and_outlives_a_killed_child(
     assert f'RequiresMountsFor="/var/lib/tenbridge"{expected_addition}' in lines[: lines.index("[Service]")]
 
 
+def test_gateway_outweighs_a_node_on_its_machine(north):
+    for name, weight in (("node", 100), ("gateway", 1_000)):
+        unit = (north.kits_directory / name / f"tenbridge-{name}.service").read_text()
+        assert f"CPUWeight={weight}" in unit.splitlines()
+
+
 def test_preflight_fails_until_the_unit_can_write_the_audit_directory(north, tmp_path):
     kit, audit_directory = north.kits_directory / "node", tmp_path / "100% audit"
 

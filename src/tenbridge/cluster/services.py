@@ -26,6 +26,10 @@ PROCESS_ENVIRONMENT = {
     "MALLOC_TRIM_THRESHOLD_": str(4 << 20),
 }
 OPEN_FILE_LIMIT = 65_536
+# A node's threads can fill every core, as in a catch-up, while each of a bank's searches needs one event loop
+# of a gateway on the same machine (journal/bugs/catch-up-starves-gateway.md).
+_DEFAULT_CPU_WEIGHT = 100
+_GATEWAY_CPU_WEIGHT = 1_000
 
 _UNIT_FILE = "tenbridge-{name}.service"
 
@@ -47,6 +51,7 @@ RestartSec=2
 TimeoutStopSec=30
 KillMode=mixed
 OOMPolicy=continue
+CPUWeight={cpu_weight}
 LimitNOFILE={open_file_limit}
 LimitNICE=+0
 UMask=0077
@@ -126,6 +131,7 @@ def write_unit_file(
         environment=_quote_words([f"{name}={value}" for name, value in PROCESS_ENVIRONMENT.items()]),
         command=_quote_words(command).replace("$", "$$"),
         reload_line=reload_line,
+        cpu_weight=_GATEWAY_CPU_WEIGHT if process.role == "gateway" else _DEFAULT_CPU_WEIGHT,
         open_file_limit=OPEN_FILE_LIMIT,
         writable_paths=_quote_words(list(map(str, writable_paths))),
     )
