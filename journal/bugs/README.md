@@ -59,6 +59,7 @@ One file per bug, with its cause, fix and test.
 - [A row without a case deletes a row of a real case](caseless-row-deletes-row-of-real-case.md)
 - [A row without a case joins a case from the API](caseless-row-joins-api-case.md)
 - [A row without a case joined the case with its id](caseless-row-joins-case.md)
+- [A node's catch-up starved the gateway on its machine](catch-up-starves-gateway.md)
 - [The catch-up test assumed that the logs were compacted](catch-up-test-assumes-compaction.md)
 - [A node served data of another shard count](changed-shard-count-opens-old-data.md)
 - [A gateway's children served without an audit log while the parent was paused](child-serves-unaudited.md)
@@ -257,6 +258,7 @@ One file per bug, with its cause, fix and test.
 - [A failed read of a mapped index file killed the node](mapped-read-sigbus.md)
 - [A member was neither searched nor listed as missing](member-omitted-silently.md)
 - [After a change of members during a build, one dead bank stopped every search](member-swap-needs-every-site.md)
+- [A brief memory shortage hung a node for ever](memory-cap-hangs-node.md)
 - [A missing notice, and a rounded minimum coverage](merged-answer.md)
 - [A changed `min_coverage` was ignored while a bank had not joined](min-coverage-while-joining.md)
 - [A model download filled a node's disk](model-download-fills-disk.md)
