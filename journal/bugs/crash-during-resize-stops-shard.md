@@ -12,4 +12,7 @@ A rolling restart had the same window, and so had two clean restarts at once bes
 **Wrong guess.** With the records alone, the tester's script still failed at its second kill. The node that had crashed first learned of a move as it started, and restarted again.
 We infer that it had not recovered by then, and so had no record. A move's restart now waits for the recovery. The script then passed with 20 kills, and outages of at most 3.3 s.
 
+**Second fix.** A tester stopped a node just after another had started. It had not reconnected to that one yet, so its record named only the third, whose death then stopped the shards.
+A stopping node now also waits for a peer that has connected to it.
+
 **Tests.** `tests/simulation/test_stop_records.py`, and `tests/placement/test_planned_restarts.py` on processes.

@@ -98,3 +98,17 @@ def test_spare_replaces_a_node_whose_log_disk_hangs(start_cluster):
     assert wait_for_placement(admin, lambda shards: shards[NODES[3]])[NODES[2]] == ()
     cluster.kill(NODES[1])
     check_documents(cluster, list(TEXTS))
+
+
+def test_second_spare_takes_over_from_one_whose_disk_hangs(start_cluster):
+    with apply_patches("simulate_disk_faults"):
+        settings = SETTINGS | {"repair_delay_s": 5}
+        cluster = start_cluster(settings=settings, sites=1, shards=1, spares_per_site=2)
+    put_texts(cluster, TEXTS)
+    (fault_file := Path(f"{cluster.get_process(NODES[3]).data_directory}.hang-fsync")).touch()
+    cluster.kill(NODES[0])
+    admin = cluster.create_client(role="admin")
+    assert wait_for_placement(admin, lambda shards: shards[NODES[4]])[NODES[3]] == ()
+    assert f"{NODES[3]}: its disk does not complete a write" in admin.get_status().problems
+    fault_file.unlink()
+    check_documents(cluster, list(TEXTS))

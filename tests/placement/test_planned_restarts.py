@@ -1,15 +1,19 @@
 """A node that stops on purpose needs no dead peer at its next start."""
 
+import asyncio
 import os
 import signal
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 
-from tenbridge.node.maintenance.restarts import RECORD_FILE
+from tenbridge.node.maintenance.restarts import RECORD_FILE, NodeRestart
+from tenbridge.protocol.configuration import create_configuration
+from tenbridge.replication.stop_records import RestartTokens
 from tests.operations.support import SETTINGS
 from tests.placement.support import check_documents, list_nodes, list_resize_arguments
 from tests.process.support import Gateway, apply_patches, create_texts, put_texts
@@ -101,6 +105,27 @@ def test_clean_restarts_survive_the_death_of_either_voter(cluster):
     cluster.terminate(*names)
     cluster.restart(*names)
     wait_for_writes(cluster)
+
+
+def test_stopping_node_waits_for_the_token_of_a_peer_that_has_just_started(tmp_path):
+    """That peer's connection is open, and this node's own to it not yet."""
+    peers = [Mock(is_connected=name == "c", identity=name) for name in "bc"]
+    for peer in peers:
+        peer.name = peer.identity
+    network, shards, tokens = Mock(), Mock(), RestartTokens(0, "a", 1)
+    network.get_site().peers, network.list_callers.return_value = peers, ["b"]
+    tokens.set_configuration(create_configuration("abc"))
+    shards.replicas = {0: Mock(**{"log.core.tokens": tokens})}
+    shards.host.send.side_effect = lambda name, request: tokens.receive_reply(
+        name, RestartTokens(0, name, 2).answer_request("a", request)
+    )
+
+    async def poll_nodes():
+        asyncio.get_running_loop().call_soon(setattr, peers[0], "is_connected", True)
+        await NodeRestart(network, tmp_path, Mock(level=2), asyncio.Event()).poll_nodes(shards)
+
+    asyncio.run(poll_nodes())
+    assert [call.args[0] for call in shards.host.send.call_args_list] == ["c", "b"]
 
 
 def test_stopping_node_answers_its_running_search(start_cluster):

@@ -24,7 +24,8 @@ def enable_stop_records(cluster):
 def poll_nodes(cluster, node):
     if node.core is not None:
         names = [name for name in cluster.names if name != node.name]
-        cluster.send_messages(node.name, node.core.tokens.poll_nodes(names))
+        node.core.tokens.start_poll()
+        cluster.send_messages(node.name, [(name, node.core.tokens.create_request()) for name in names])
 
 
 def stop_with_record(cluster, node):

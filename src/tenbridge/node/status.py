@@ -196,6 +196,8 @@ class StatusService:
     def _list_problems(self) -> list[str]:
         problems = [problem for problem in (self._backfill.problem, self._erasure.problem) if problem]
         problems += self._shards.generation.problems.values()
+        if self._reporter.is_disk_hung():
+            problems.append("its disk does not complete a write")
         if (reason := self._shards.policy.closed_reason) is not None:
             problems.append(f"the site refuses searches until `tenbridge policy reopen`, because {reason}")
         for shard, replica in self._shards.replicas.items():

@@ -150,10 +150,9 @@ class RestartTokens:
     def _list_confirmations(self, tokens: dict[str, int]) -> list[TokenReply]:
         return [reply for name, reply in self._replies.items() if tokens.get(name) == reply.previous_token]
 
-    def poll_nodes(self, names: Sequence[str]) -> Outbox:
-        """Before a stop, find out which of the site's other nodes answer."""
+    def start_poll(self) -> None:
+        """Before a stop, the driver sends further requests, to find out which processes answer."""
         self._responsive_names = []
-        return [(name, self.create_request()) for name in names]
 
     def is_poll_complete(self, names: Sequence[str]) -> bool:
         """Return whether the voters among `names` have answered, and one of the others if there is any."""

@@ -164,6 +164,9 @@ class Network:
     def find_peer(self, name: str) -> Peer | None:
         return self._peers.get(name)
 
+    def list_callers(self) -> list[Identity]:
+        return [connection.caller for connection in self._dispatcher.connections]
+
     def get_site(self, name: str) -> SiteClient:
         return self._sites[name]
 

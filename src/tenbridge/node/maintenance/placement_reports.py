@@ -5,6 +5,7 @@ from collections.abc import Callable, Mapping
 
 from tenbridge.clock import read_clock
 from tenbridge.errors import UnavailableError
+from tenbridge.files import is_disk_stalled
 from tenbridge.node.maintenance.erasure import ErasureService
 from tenbridge.node.maintenance.hosting import ShardHosting
 from tenbridge.node.search.readiness import has_term_backlog
@@ -46,9 +47,14 @@ class PlacementReporter:
         self._archive_copy: asyncio.Task[None] | None = None
         network.register_callback(READ_PLACEMENT_REPORT, self._send_report)
 
+    def is_disk_hung(self) -> bool:
+        """A spare has no log, and hangs when it saves the placement that gives it shards."""
+        logs = [replica.log for replica in self._shards.replicas.values()]
+        return is_disk_stalled() or any(log.core.is_write_hung(read_clock()) for log in logs)
+
     def _send_report(self, call: IncomingCall, request: Empty) -> None:
         """The planner counts a node without a report as silent, so a spare takes over from a hung disk."""
-        if any(replica.log.core.is_write_hung(read_clock()) for replica in self._shards.replicas.values()):
+        if self.is_disk_hung():
             raise UnavailableError(f"the disk of {self._name} does not complete a write")
         call.reply(self.create_report())
 

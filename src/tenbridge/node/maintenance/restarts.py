@@ -28,7 +28,7 @@ from tenbridge.replication.messages import TokenReply, decode_messages, encode_m
 from tenbridge.replication.stop_records import StopRecord
 from tenbridge.storage.feature_level import FeatureLevelFile
 from tenbridge.storage.state_file import StateFile
-from tenbridge.transport.network import Network
+from tenbridge.transport.network import Network, Peer
 
 logger = logging.getLogger(__name__)
 
@@ -113,24 +113,31 @@ class NodeRestart:
         """Return once enough nodes have shown that they could confirm the records, or after a timeout."""
         if not self.is_enabled():
             return
-        names, gateway_names = self._list_connected_nodes(), []
         tokens = [replica.log.core.tokens for replica in shards.replicas.values()]
-        for peer, request in (message for each in tokens for message in each.poll_nodes(names)):
-            shards.host.send(peer, request)
+        for each in tokens:
+            each.start_poll()
+        gateway_names, polled_names = [], set[str]()
         # A further node is the better witness, because a gateway may share a voter's host.
-        if len(names) < MOVABLE_REPLICA_COUNT:
+        if len(self._list_running_peers()) < MOVABLE_REPLICA_COUNT:
             gateway_names = list(self._waiting_gateways)
             for event in self._waiting_gateways.values():
                 event.set()
         deadline = read_clock() + POLL_TIMEOUT_S
         while read_clock() < deadline:
-            names = [name for name in self._list_connected_nodes() if name in names]
-            if all(each.is_poll_complete(names + gateway_names) for each in tokens):
+            peers = self._list_running_peers()
+            for name in {peer.name for peer in peers if peer.is_connected} - polled_names:
+                polled_names.add(name)
+                for each in tokens:
+                    shards.host.send(name, each.create_request())
+            if all(each.is_poll_complete([peer.name for peer in peers] + gateway_names) for each in tokens):
                 return
             await asyncio.sleep(POLL_INTERVAL_S)
 
-    def _list_connected_nodes(self) -> list[str]:
-        return [peer.name for peer in self._site.peers if peer.is_connected and peer.name != self._name]
+    def _list_running_peers(self) -> list[Peer]:
+        """A node that has just started connects to this one before this one has reconnected to it."""
+        callers = self._network.list_callers()
+        peers = [peer for peer in self._site.peers if peer.name != self._name]
+        return [peer for peer in peers if peer.is_connected or peer.identity in callers]
 
     async def stop_replication(self, shards: LocalShards) -> None:
         if not self.is_enabled():
