@@ -4,8 +4,10 @@
 
 **Cause.** All watches of a lane share one position, and a range of rows is finished for every watch before later rows are scanned. Matches are recorded at about 11,000 per second.
 
-**Fix.** While a poll is unfinished, the users whose matches have filled a reply are left out of a second scan, which runs ahead from its own position and alternates with the first. That position is not stored:
+**Fix.** While a poll is unfinished, the users within whose watches four replies have ended are left out of a second scan, which runs ahead from its own position and alternates with the first. That position is not stored:
 the lane's own follows with all watches, and a repeated match gives no second event. The tester's event then came after 1 s (one run).
+
+A first version counted each user's matches. A tester then delayed an event by 86 s with names whose matches took 85 ms each, so a reply now names the watches at which it has stopped.
 
 **Rejected,** by reasoning:
 

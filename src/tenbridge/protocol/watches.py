@@ -260,7 +260,8 @@ class SiteScan(Struct, frozen=True, array_like=True):
     """Unless it `is_complete`, rows that exist already follow `position`.
 
     The last `refused_count` watches of a new baseline exceed the caller's quota, and were not scanned. For a
-    baseline, no put that the scan has seen is later than `scan_time_ms`.
+    baseline, no put that the scan has seen is later than `scan_time_ms`. `pending_numbers` are the watches
+    at which the unfinished shards have stopped.
     """
 
     time: float
@@ -270,6 +271,7 @@ class SiteScan(Struct, frozen=True, array_like=True):
     is_complete: bool = True
     refused_count: int = 0
     scan_time_ms: int = 0
+    pending_numbers: Annotated[tuple[int, ...], gate_field(2, is_ignorable=True)] = ()
 
 
 class ShardCursor(Struct, frozen=True, array_like=True, gc=False):

@@ -281,7 +281,9 @@ class AccessRequestStore:
                 f"revision={approval.revision} is not the document's current revision={revision}; "
                 "review it again"
             )
-        return self._store.open_reader().read_records([revision - self._store.get_revision(0)])[0]
+        row = self._store.find_row(request.document_id)
+        assert row is not None
+        return self._store.open_reader().read_records([row])[0]
 
     def _is_record_unchanged(self, header: _Header, record: bytes) -> bool:
         return header.record_digest == hashlib.sha256(record).digest()

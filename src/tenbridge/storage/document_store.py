@@ -67,7 +67,8 @@ _VALUE = b"m"  # name -> small value
 _RECORD = b"r"  # live row, or one that `put_history.py` retains -> Document
 _ROW_TERM = b"s"  # first row that a term assigned -> that term
 _TOMBSTONE = b"u"  # digest of an id that a delete has named, known or not -> see `legacy_restore/origins.py`
-_PRIVATE_ROWS = b"v"  # first row of a put, or of `hide_rows` and "h" -> its private rows
+_PRIVATE_ROWS = b"v"  # first row of a put -> its private rows
+_HIDDEN_ROWS = _PRIVATE_ROWS + b"h"  # first row of a call of `hide_rows` -> its rows
 _DEAD_ROWS = b"x"  # log index -> rows that the entry removed
 
 # From feature level 2 on, a result may have this item before that of its epoch.
@@ -75,6 +76,8 @@ _USER_ITEM = -1
 
 # More rows than a shard can assign in the duration of one generation number. Revisions stay below 2**53.
 _REVISIONS_PER_GENERATION = 100_000
+# `hide_rows` changes a document within its row. No other revision is this high.
+_HIDDEN_REVISION_OFFSET = 2**52
 
 
 _pack_number = struct.Struct(">Q").pack
@@ -275,6 +278,11 @@ class DocumentStore:
         _convert_plain_tombstones(self._database)
         # `shared_rows` are those that other sites and training may see.
         self.rows, self.shared_rows = self._table.create_snapshots()
+        self._hidden_rows = {
+            row
+            for _, rows in scan_prefix(self._database, _HIDDEN_ROWS)
+            for row in msgspec.msgpack.decode(rows)
+        }
         self._private_rows: list[int] = []
         self._new_ids: list[bytes] = []
         self._dead_rows: list[int] = []
@@ -317,7 +325,8 @@ class DocumentStore:
 
     def get_revision(self, row: int) -> int:
         """A shard assigns lost rows again, so each loss moves the revisions beyond all earlier ones."""
-        return self.loss_generation * _REVISIONS_PER_GENERATION + row + 1
+        offset = _HIDDEN_REVISION_OFFSET if row in self._hidden_rows else 0
+        return self.loss_generation * _REVISIONS_PER_GENERATION + row + 1 + offset
 
     def get_row_term(self, row: int) -> int:
         """Return the term of the row's put, or 0 if an earlier release has saved it."""
@@ -359,7 +368,8 @@ class DocumentStore:
             self._batch.put(_RECORD + _pack_number(row), _encode(document))
         if rows:
             self._private_rows = rows
-            self._batch.put(_PRIVATE_ROWS + _pack_number(rows[0]) + b"h", _encode(rows))
+            self._hidden_rows.update(rows)
+            self._batch.put(_HIDDEN_ROWS + _pack_number(rows[0]), _encode(rows))
 
     def read_put_ids(self, first_row: int) -> list[bytes]:
         """Return the ids of the put that starts at `first_row`. An erased id is empty."""

@@ -1,4 +1,4 @@
-"""A second position of a lane, with which the other users' watches pass one user's backlog of matches.
+"""A second position of a lane, with which the other users' watches pass one user's slow scans.
 
 It is not stored. The lane's own position follows with all watches, and recording a match is idempotent.
 """
@@ -8,7 +8,8 @@ from collections import Counter
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 
-from tenbridge.limits import MAX_K
+# A reply ends after 1,000 matches, or 0.1 s in each shard.
+MIN_BUSY_REPLY_COUNT = 4
 
 
 @dataclass
@@ -17,12 +18,14 @@ class Bypass:
 
     position: bytes = b""
     poll_time: float = -math.inf
-    _match_counts: Counter[str] = field(default_factory=Counter)
+    _reply_counts: Counter[str] = field(default_factory=Counter)
 
     @property
     def busy_owners(self) -> frozenset[str]:
-        """The users whose matches have filled a whole reply."""
-        return frozenset(owner for owner, count in self._match_counts.items() if count >= MAX_K)
+        return frozenset(
+            owner for owner, count in self._reply_counts.items() if count >= MIN_BUSY_REPLY_COUNT
+        )
 
-    def count_matches(self, owners: Iterable[str]) -> None:
-        self._match_counts.update(owners)
+    def count_reply(self, owners: Iterable[str]) -> None:
+        """An incomplete reply has ended within the watches of `owners`."""
+        self._reply_counts.update(set(owners))

@@ -236,15 +236,15 @@ class LanePoller:
         if scan.is_complete:
             self._scan_start_time, self._bypass = math.inf, Bypass()
         else:
-            await self._advance_bypass(scan.matches)
+            await self._advance_bypass(scan)
         if read_clock() >= self._commit_time + POSITION_COMMIT_INTERVAL_S:
             await self._commit_update(self._progress)
             self._commit_time = read_clock()
 
-    async def _advance_bypass(self, lane_matches: list[Match]) -> None:
-        """Scan one step for the watches whose owners have few matches in the unfinished poll."""
+    async def _advance_bypass(self, lane_scan: SiteScan) -> None:
+        """Scan one step for the watches whose owners have taken little of the unfinished poll."""
         bypass, start_time = self._bypass, read_clock()
-        bypass.count_matches(self._list_owners(lane_matches))
+        bypass.count_reply(self._list_pending_owners(lane_scan))
         if not (busy_owners := bypass.busy_owners) or start_time < bypass.poll_time:
             return
         contents: _Pages = {}
@@ -259,11 +259,13 @@ class LanePoller:
                 await self._commit_matches(scan.matches)
                 bypass.position = scan.position
                 if not scan.is_complete:
-                    bypass.count_matches(self._list_owners(scan.matches))
+                    bypass.count_reply(self._list_pending_owners(scan))
                     bypass.poll_time = start_time
 
-    def _list_owners(self, matches: list[Match]) -> list[str]:
-        watches = (self._joined.get(each.number // WATCHES_PER_PAGE, {}).get(each.number) for each in matches)
+    def _list_pending_owners(self, scan: SiteScan) -> list[str]:
+        """Release 0.2.0 names no pending watch, so its last match stands in."""
+        numbers = scan.pending_numbers or [each.number for each in scan.matches[-1:]]
+        watches = (self._joined.get(number // WATCHES_PER_PAGE, {}).get(number) for number in numbers)
         return [watch.stored.owner for watch in watches if watch is not None]
 
     async def _advance_baseline(self) -> None:

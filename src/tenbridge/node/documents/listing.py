@@ -24,7 +24,7 @@ async def list_records(shards: LocalShards, request: ShardListRequest) -> ShardL
     await replica.log.confirm_read()
     replica.require_writable()
     store, snapshot, shared_rows = replica.state.store, replica.rows, replica.shared_rows
-    reader, first_revision, generation = store.open_reader(), store.get_revision(0), store.loss_generation
+    reader, generation = store.open_reader(), store.loss_generation
     documents: list[ListedDocument] = []
     for start in _list_turn_starts(snapshot, request.start_row):
         rows = snapshot.find_live_rows(start, start + ROWS_PER_TURN)
@@ -45,7 +45,7 @@ async def list_records(shards: LocalShards, request: ShardListRequest) -> ShardL
                     continue
             if len(documents) == request.limit:
                 return ShardListReply(documents, row, generation)
-            documents.append(ListedDocument(document_id, first_revision + row, not is_shared))
+            documents.append(ListedDocument(document_id, store.get_revision(row), not is_shared))
         await asyncio.sleep(0)
     return ShardListReply(documents, None, generation)
 

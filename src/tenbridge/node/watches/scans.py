@@ -111,6 +111,7 @@ class WatchScanService:
                 all(cursor.is_complete for cursor in cursors),
                 refused_count,
                 max(result.scan_time_ms for result in results),
+                tuple(sorted({cursor.number for cursor in cursors if not cursor.is_complete})),
             )
         )
 
