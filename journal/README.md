@@ -136,6 +136,7 @@ The causes of fixed bugs are in [`bugs/`](bugs/README.md).
 - [Damage that the storage libraries do not report](silent-damage.md)
 - [Making a policy change immediate, and revoking tokens](site-policy.md)
 - [One large site](site-profile.md)
+- [A large site, and its resize, on separate machines](large-site-on-separate-machines.md)
 - [What small sites cost, and why they saturate one machine](small-sites.md)
 - [Slow runs and the host's other guests](stolen-time.md)
 - [Restoring the weakened fault checks](stricter-fault-checks.md)
