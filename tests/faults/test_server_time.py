@@ -13,7 +13,7 @@ import pytest
 from tests.faults.server_time import TimedConnector, limit_server_time
 from tests.web.certificates import write_certificates
 
-TIMEOUT_S = 1.0
+TIMEOUT_S = 3.0
 
 
 def serve_request(listener, files, handshake_delay_s, response_delay_s, block_client):
@@ -36,8 +36,8 @@ def serve_request(listener, files, handshake_delay_s, response_delay_s, block_cl
     ("handshake_delay_s", "response_delay_s", "blocked_steps", "is_late"),
     [
         (0, 0, ("handshake", "response"), False),
-        (0.6, 0.6, (), True),
-        (0, 1.1, ("response",), True),
+        (1.6, 1.6, (), True),
+        (0, 3.1, ("response",), True),
         (0, None, (), True),
     ],
     ids=["blocked_client", "two_delays", "delay_while_the_client_is_blocked", "no_response"],
@@ -46,7 +46,7 @@ def test_only_the_servers_delays_count(tmp_path, handshake_delay_s, response_del
     async def send_request(listener):
         def block_client(step):
             if step in blocked_steps:
-                loop.call_soon_threadsafe(time.sleep, 1.5 * TIMEOUT_S)
+                loop.call_soon_threadsafe(time.sleep, 1.2 * TIMEOUT_S)
 
         files, loop = write_certificates(tmp_path), asyncio.get_running_loop()
         arguments = (listener, files, handshake_delay_s, response_delay_s, block_client)

@@ -441,6 +441,9 @@ def test_backup_is_not_awaited_and_its_node_is_asked_last(run_scenario):
 def test_site_hedge_is_marked(run_scenario):
     async def scenario(gateway):
         answer = gateway.answer
+        for peer in gateway.network.sites["site-02"]:
+            # A silent node would cause a failover instead.
+            peer.last_receive_time = read_clock() + 600
         gateway.answer = lambda site, request: (
             answer(site, request) if site != "site-02" or request.tie == HEDGE_TIE else None
         )
