@@ -9,6 +9,8 @@
 The first reload would then have changed the text of every such stored row, which removes its training pairs, ends its approvals and rejects a numbered row.
 So a row keeps LF if that is its only difference from the stored one. **Cost:** such rows are read from the site at each load. Reading 100,000 rows, half of them with a CRLF, took 0.38 s of CPU instead of 0.34 s.
 
+A tester found that the first version changed ids of two lines, so that a private row missed its stored copy, and that `screen` joined names at a lone CR. Ids, cases and screened cells now always have LF.
+
 **Test.** `tests/loading/test_line_ends.py`.
 
 ## A header or footer divided a name between two PDF pages

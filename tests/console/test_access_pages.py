@@ -308,3 +308,18 @@ def test_unanswered_approval_is_cancelled(cluster, open_console, request_id):
         click_button(page, "Approve and release")
     assert cancellation.value.ok and page.request.fetch(requests[0]).status == 409
     assert cluster.create_client(REQUESTER).get_access_request(request_id).state == "pending"
+
+
+def test_request_passes_a_gateway_of_the_previous_release(cluster, open_console):
+    def rename_key(route):
+        route.continue_(post_data=route.request.post_data.replace("request_key", "request_key_unknown"))
+
+    cluster.create_client(OWNER, "loader").put_document("former", "former porpoise")
+    page = open_console(REQUESTER, "analyst")
+    submit_query(page, '"former porpoise"')
+    click_button(page, "Request access")
+    page.route("**/v1/access-requests", rename_key)
+    page.get_by_label("Justification").fill("reason")
+    click_button(page, "Send request")
+    expect(page.get_by_role("link", name="Access requested")).to_be_visible()
+    cluster.create_client(OWNER, "loader").delete_document("former")

@@ -64,8 +64,9 @@ def test_unanswered_feedback_is_cancelled_before_the_next(cluster, open_console)
     page, requests = open_console("site-00", "analyst"), []
     submit_query(page, '"smurfing"')
     page.route("**/v1/feedback", lambda route: (requests.append(route.request), route.abort()), times=1)
-    page.route("**/v1/cancellations", lambda route: route.abort(), times=1)
-    with page.expect_event("requestfailed", lambda request: request.url.endswith("cancellations")):
+    refusal = {"type": "", "title": "", "status": 429, "code": "overloaded", "detail": "busy"}
+    page.route("**/v1/cancellations", lambda route: route.fulfill(status=429, json=refusal), times=1)
+    with page.expect_response("**/v1/cancellations"):
         page.get_by_role("button", name="Relevant", exact=True).click()
     (button := page.get_by_role("button", name="Not relevant")).click()
     expect(button).to_have_attribute("aria-pressed", "true")

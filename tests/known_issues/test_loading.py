@@ -10,6 +10,7 @@ from tests.loading.memory_site import MemorySite, create_chunks
 from tests.loading.support import read_file, write_file
 from tests.loading.test_pdf_files import SECRET, draw_card, draw_letter, draw_pdf
 from tests.loading.test_word_files import WHITE, create_with_shape
+from tests.loading.test_workbooks import create_workbook
 from tests.support.commands import run_command
 
 
@@ -99,3 +100,15 @@ def test_form_with_three_columns_is_loaded(tmp_path):
     loaded_text, _ = read_file(tmp_path, ".txt", text)
     with detect_known_issue():
         assert loaded_text == text
+
+
+@pytest.mark.xfail(reason="a chart usually lies over its own table", raises=KnownIssueError, strict=True)
+def test_cell_under_a_chart_is_not_shared(tmp_path):
+    def insert_chart(workbook, sheet):
+        (chart := workbook.add_chart({"type": "bar"})).add_series({"values": [sheet.name, 0, 0, 0, 0]})
+        sheet.insert_chart("A2", chart)
+
+    content = create_workbook([[7], ["Varga"]], insert_chart)
+    text, _ = read_file(tmp_path, ".xlsx", content, workbooks_as_text=True)
+    with detect_known_issue():
+        assert "Varga" not in text

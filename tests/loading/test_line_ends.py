@@ -5,6 +5,10 @@ import io
 
 import pytest
 
+from tenbridge.loading.options import LoadOptions
+from tenbridge.loading.readers import InputReader
+from tenbridge.screening.customers import read_customers
+from tenbridge.terms.names import encode_names, match_names
 from tests.loading.memory_site import MemorySite
 from tests.loading.support import get_structural_error, map_input, write_file
 
@@ -47,3 +51,13 @@ def test_row_that_is_stored_with_line_feeds_stays_unchanged(tmp_path, key, chunk
     assert load_table(earlier_site, "\n") == load_table(earlier_site, "\r\n")
     assert "\r\n" in load_table(earlier_site, "\r\n", "edit")[0][0]
     assert load_table(new_site, "\r\n") == load_table(new_site, "\r\n") != load_table(MemorySite(), "\n")
+
+
+def test_line_ends_change_no_id_case_or_screened_name(tmp_path):
+    path = write_table(
+        tmp_path / "a.csv", [["id", "case_id", "text"], ["K\r\n1", "C\r2", "Ida Berg\rPaul Huber"]]
+    )
+    (document,), _ = map_input(path)
+    assert (document["id"], document["metadata"]) == ("K\n1", {"case_id": "C\n2"})
+    (customer,) = read_customers(InputReader([path], LoadOptions()).read_rows(), ["text"], [])
+    assert match_names("Paul Huber paid", encode_names(customer.names))[0]

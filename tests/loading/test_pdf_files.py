@@ -354,3 +354,15 @@ def test_words_on_a_black_highlight_are_hidden_also_under_a_label(tmp_path):
     content = f"59 696 58 14 re f {show_text(f'Ilona Varga  {LETTER}')} 1 g {show_text('WITHHELD')}"
     text, warnings = read_file(tmp_path, ".pdf", write_pdf(content))
     assert text.split() == [*LETTER.split(), "WITHHELD"] and "hidden content" in warnings
+
+
+def test_text_under_a_scan_with_margins_is_loaded_on_request(tmp_path):
+    def draw_page(canvas):
+        for index in range(5):
+            canvas.drawString(60, 700 - 20 * index, LETTER)
+        canvas.drawImage(SCAN, 30, 60, 535, 720)
+
+    assert "--hidden-content load" in read_file(tmp_path, ".pdf", content := draw_pdf(draw_page))[0]
+    assert read_file(tmp_path, ".pdf", content, hidden_content=HiddenContent.LOAD)[0] == "\n".join(
+        [LETTER] * 5
+    )

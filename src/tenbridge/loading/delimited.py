@@ -13,7 +13,7 @@ from tenbridge.loading.options import LoadOptions, Quoting
 from tenbridge.loading.records import DUMP_DELIMITERS, read_records
 from tenbridge.loading.rows import InputFile, MalformedInputError, Row, check_columns
 from tenbridge.loading.title_rows import TitleFlagDetector, report_skipped_table
-from tenbridge.loading.values import BOOLEANS
+from tenbridge.loading.values import BOOLEANS, convert_line_ends
 
 MAX_HEADER_LINE = 50
 # Bounds the lines that are buffered for `skip_footer`.
@@ -85,6 +85,9 @@ def _read_rows(
         row = Row(header.file_name, number, values)
         if len(record_lines) > 1:
             row.has_quoted_carriage_return = any("\r" in each for each in cells)
+            # A file's line ends must not change which document or case a row names.
+            for name in {options.id_name, options.case_name} & values.keys():
+                values[name] = convert_line_ends(values[name] or "") or None
         if id_index is not None and raw_cells[id_index] != cells[id_index]:
             row.padded_id = _get_padded_cell(raw_cells, cells, id_index, record_lines[-1])
         yield row

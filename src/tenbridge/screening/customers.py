@@ -9,6 +9,7 @@ from typing import NamedTuple
 from tenbridge.errors import InvalidRequestError
 from tenbridge.limits import MAX_NAME_TABLE_BYTES, MAX_QUERY_BYTES, MAX_SUBJECTS
 from tenbridge.loading.rows import Row
+from tenbridge.loading.values import convert_line_ends
 from tenbridge.screening import cells
 from tenbridge.terms.names import MAX_NAME_LETTERS, MAX_NAME_WORDS, encode_names
 from tenbridge.terms.text import find_identifiers
@@ -128,7 +129,7 @@ def _list_cells(row: Row, columns: Sequence[str], problems: list[str]) -> Iterat
         for each in value if isinstance(value, list) else [value]:
             if isinstance(each, dict | list | bytes):
                 problems.append(f"{column} has type={type(each).__name__}; expected a string")
-            elif each is not None and (cell := str(each).strip()):
+            elif each is not None and (cell := convert_line_ends(str(each).strip())):
                 if cause := cells.describe_error_value(cell):
                     problems.append(f"{column}={reprlib.repr(cell)} {cause}")
                 else:

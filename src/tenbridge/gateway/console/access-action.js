@@ -65,6 +65,17 @@ async function listRequests(site) {
   }
 }
 
+async function postRequest(body) {
+  try {
+    return await callApi("v1/access-requests", { body });
+  } catch (error) {
+    // A gateway of release 0.2.0 behind the same address knows only the header, which also covers the text.
+    if (error.problem.status !== 400 || !error.problem.detail.includes("request_key")) throw error;
+    const headers = { "Idempotency-Key": body.request_key };
+    return callApi("v1/access-requests", { body: { ...body, request_key: undefined }, headers });
+  }
+}
+
 /** The user's requests for a document are numbered, so that another tab or an edited text names the same one. */
 function openRequestDialog(hit, number, onRequested) {
   const justification = createElement("textarea", { required: true, rows: 4, maxlength: 2000 });
@@ -75,7 +86,7 @@ function openRequestDialog(hit, number, onRequested) {
       sentTexts.add(text);
       for (;;) {
         const body = { site: hit.site, id: hit.id, justification: text, request_key: `console-${number}` };
-        const request = await callApi("v1/access-requests", { body });
+        const request = await postRequest(body);
         // A closed request is an earlier one that the list lacked, unless it is the answer to a retry.
         if (isOpen(request.state) || (isRetry && request.justification === text)) {
           close();

@@ -12,7 +12,7 @@ async function cancelPendingWrite(subject) {
     await callApi("v1/cancellations", { body: cancellation });
   } catch (error) {
     // Release 0.2.0 cannot cancel it.
-    if (!(error.problem.status < 500)) throw error;
+    if (![400, 403].includes(error.problem.status)) throw error;
   }
   if (pendingCancellations.get(subject) === cancellation) pendingCancellations.delete(subject);
 }

@@ -3,6 +3,7 @@
 import re
 from collections.abc import Iterator
 from dataclasses import dataclass, field
+from itertools import islice
 from typing import Any
 
 from tenbridge.loading.extraction.office import POINT_EMU, is_true
@@ -42,7 +43,8 @@ class Axis:
 def list_covered_cells(drawing: Any, rows: Axis, columns: Axis) -> Iterator[tuple[range, range]]:
     """Yield the row and column indexes under each filled shape and picture of a sheet's drawing."""
     for anchor in drawing.iter("{*}twoCellAnchor", "{*}oneCellAnchor", "{*}absoluteAnchor"):
-        if any(is_true(each.get("hidden")) for each in anchor.iter("{*}cNvPr")):
+        # The first properties are those of the whole group.
+        if any(is_true(each.get("hidden")) for each in islice(anchor.iter("{*}cNvPr"), 1)):
             continue
         if anchor.find(".//{*}pic") is not None or any(map(_find_fill_color, anchor.iter("{*}sp"))):
             yield _locate_anchor(anchor, rows, "row", "y"), _locate_anchor(anchor, columns, "col", "x")

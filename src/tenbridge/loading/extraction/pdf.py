@@ -47,7 +47,8 @@ def read_pdf(attachments: AttachmentReader) -> str:
         for defect, numbers in defective_pages.items()
     )
     if sum(map(len, defective_pages.values())) == page_count:
-        raise UnreadableFileError(f"the file is scanned or unreadable: {detail}; run OCR on it first")
+        remedies = "; ".join(["run OCR on it first", *omissions.list_warnings()])
+        raise UnreadableFileError(f"the file is scanned or unreadable: {detail}; {remedies}")
     if detail and not request.allows_scanned_pages:
         raise UnreadableFileError(
             f"{detail}; run OCR on it, or pass --allow-scanned-pages to load the others"

@@ -59,6 +59,9 @@ def read_page(
     if hidden_text and not omissions.filter_hidden_text(hidden_text, f"invisible text on page={number}"):
         for index in hidden_indexes:
             characters[index] = "\0"
+    else:
+        # Hidden text that is loaded may be the OCR text under a scan with margins.
+        is_shown = glyphs.is_printed
     glyphs.order_right_to_left_words()
     text = re.sub(r"\0[\0 ]*", " ", "".join(characters)).translate(_CHARACTERS)
     # PDFium gives a character outside the BMP as two surrogates.
