@@ -99,6 +99,21 @@ def test_erasure_waits_for_a_job_that_has_read_a_deleted_row(cluster, coordinato
     check_each_node(cluster, texts)
 
 
+def test_put_does_not_write_to_the_file_of_a_running_job(cluster, coordinator, texts):
+    """A preempted worker would keep that file's lock."""
+    with publish_with_held_vectors(cluster, coordinator) as version:
+        new_texts = create_texts("during-job", 40)
+        put_texts(cluster, new_texts)
+        texts |= new_texts
+        encoder = ScoreChecker(cluster).get_encoder(version)
+        vectors = encoder.encode_documents(list(new_texts.values())).astype(np.float16)
+        for name in cluster.list_names("node"):
+            paths = get_data_directory(cluster, name).rglob("shard-0.vectors")
+            assert not any(vector.tobytes() in path.read_bytes() for path in paths for vector in vectors)
+    coordinator.wait_for_version(version, 120)
+    check_each_node(cluster, texts)
+
+
 def test_build_finishes_although_the_workers_die(cluster, coordinator, texts):
     with publish_with_held_vectors(cluster, coordinator) as version:
         for worker_id in find_worker_ids(cluster):

@@ -9,6 +9,7 @@ import asyncio
 import logging
 import os
 import weakref
+from collections import Counter
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -165,7 +166,13 @@ class LocalBackfill:
         task = self._tasks.spawn(self._run_job(job), "embed stored rows")
         self._running_jobs.add(task)
         task.add_done_callback(self._running_jobs.discard)
-        if isinstance(result := await asyncio.shield(task), TenbridgeError):
+        column = Counter([(sha256, shard)])
+        self._shards.worker_column_counts += column
+        try:
+            result = await asyncio.shield(task)
+        finally:
+            self._shards.worker_column_counts -= column
+        if isinstance(result, TenbridgeError):
             raise result
         if require_index(sha256) is not planner():
             raise VersionNotReadyError(f"the index of sha256={sha256} was replaced during a job")

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import secrets
+from collections import Counter
 from collections.abc import Callable, Mapping
 from functools import partial
 from pathlib import Path
@@ -259,6 +260,8 @@ class LocalShards:
         self._network = network
         self._site = network.get_site(site.name)
         self.indexes: Mapping[str, VersionIndex] = {}
+        # By digest and shard. A preempted worker keeps that file's lock, for which a put would stop the loop.
+        self.worker_column_counts: Counter[tuple[str, int]] = Counter()
         self._snapshot: NodeSnapshot | None = None
         # Those of the shards that have not changed since the last snapshot.
         self._replica_snapshots: dict[int, ReplicaSnapshot] = {}
@@ -443,6 +446,8 @@ class LocalShards:
         """A vector that is not stored here counts as missing, and the backfill copies it from a peer."""
         for sha256, index in self.indexes.items():
             try:
+                if self.worker_column_counts[sha256, shard]:
+                    continue
                 if sha256 in vectors:
                     content = np.frombuffer(vectors[sha256], np.float16).reshape(row_count, -1)
                     index.append_vectors(shard, first_row, content)
