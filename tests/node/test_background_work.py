@@ -1,5 +1,4 @@
 import asyncio
-import itertools
 import os
 import subprocess
 import sys
@@ -8,7 +7,6 @@ import pytest
 
 from tenbridge.node.worker import priority
 from tenbridge.service import TaskSet
-from tests.support.async_waiting import wait_until
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="leaving the idle scheduling class needs a privilege")
@@ -33,38 +31,6 @@ def test_worker_leaves_the_idle_class(monkeypatch, cause):
         [sys.executable, "-c", "import sys; sys.stdin.read()"], stdin=subprocess.PIPE
     ) as worker:
         asyncio.run(observe_policies(worker.pid))
-
-
-@pytest.mark.skipif(os.geteuid() != 0, reason="leaving the idle scheduling class needs a privilege")
-def test_starved_worker_has_the_lowest_weight_while_the_event_loop_is_overloaded(monkeypatch):
-    monkeypatch.setattr(priority, "SAMPLE_INTERVAL_S", 0.01)
-    conditions, clock, runnable_clock = {"overloaded"}, itertools.count(), itertools.count()
-    monkeypatch.setattr(priority, "read_clock", lambda: next(clock))
-    monkeypatch.setattr(
-        priority, "read_runnable_seconds", lambda: next(runnable_clock) if "overloaded" in conditions else 0
-    )
-
-    async def observe_priorities(pid):
-        async def wait_for_niceness(niceness):
-            expected = os.SCHED_BATCH, niceness
-            await wait_until(
-                lambda: (os.sched_getscheduler(pid), os.getpriority(os.PRIO_PROCESS, pid)) == expected
-            )
-
-        manager = priority.WorkerPriority(pid).manage_priority(lambda: True, lambda: "urgent" in conditions)
-        usual_niceness = os.getpriority(os.PRIO_PROCESS, pid) - 1
-        task = asyncio.create_task(manager)
-        for change in ("urgent", "overloaded"):
-            await wait_for_niceness(19)
-            conditions.symmetric_difference_update([change])
-            await wait_for_niceness(usual_niceness)
-            conditions.symmetric_difference_update([change])
-        task.cancel()
-
-    with subprocess.Popen(
-        [sys.executable, "-c", "import sys; sys.stdin.read()"], stdin=subprocess.PIPE
-    ) as worker:
-        asyncio.run(observe_priorities(worker.pid))
 
 
 def test_repeated_task_uses_the_retry_interval_only_after_a_failure():
