@@ -14,10 +14,14 @@ def read_cpu_seconds(pid: int) -> float:
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
 
-def read_runnable_seconds() -> float:
-    """Return this thread's CPU time, plus its waits for a core if the kernel records them."""
+def read_waiting_seconds() -> float:
+    """Return the time that this thread has waited for a core, or 0 unless the kernel records it."""
     try:
-        wait_ns = int(Path("/proc/thread-self/schedstat").read_bytes().split()[1])
+        return int(Path("/proc/thread-self/schedstat").read_bytes().split()[1]) / 1e9
     except OSError:
-        wait_ns = 0
-    return time.thread_time() + wait_ns / 1e9
+        return 0.0
+
+
+def read_runnable_seconds() -> float:
+    """Return this thread's CPU time, plus its waits for a core."""
+    return time.thread_time() + read_waiting_seconds()

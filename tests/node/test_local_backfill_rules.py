@@ -56,6 +56,18 @@ def test_node_copies_once_it_lags_by_half_or_its_worker_stalls(monkeypatch, miss
         asyncio.run(backfill._monitor_progress(SHA256))
 
 
+@pytest.mark.parametrize(("waiting_share", "is_local"), [(0.1, True), (0.75, False)])
+def test_node_copies_from_its_peers_on_saturated_cores(monkeypatch, waiting_share, is_local):
+    monkeypatch.setattr(local_backfill, "CHECK_INTERVAL_S", 0)
+    monkeypatch.setattr(local_backfill, "read_clock", Mock(side_effect=[0, 1]))
+    monkeypatch.setattr(local_backfill, "read_waiting_seconds", Mock(side_effect=[0, waiting_share]))
+    backfill = create_backfill()
+    backfill._embedder.fetch_weights = AsyncMock(side_effect=UnavailableError("the test ends here"))
+    asyncio.run(backfill.fill_index(SHA256))
+    assert backfill._embedder.fetch_weights.called == is_local
+    assert not backfill.is_due(SHA256)
+
+
 def test_first_node_to_finish_builds_the_segment_although_it_is_not_the_last(tmp_path):
     nodes, peers = {}, [SimpleNamespace(name=name, site="site") for name in NAMES]
     for peer in peers:

@@ -33,6 +33,7 @@ def embed_locally():
 
         local_backfill.MIN_SEARCH_RATE = local_backfill.MIN_DONE_SHARE = 0
         local_backfill.JOB_ROWS = 100
+        local_backfill.MAX_WAITING_SHARE = float("inf")
 
 
 def share_backfills():

@@ -16,6 +16,8 @@ from pathlib import Path
 import numpy as np
 
 from tenbridge.background_budget import BackgroundBudget
+from tenbridge.clock import read_clock
+from tenbridge.cpu_time import read_waiting_seconds
 from tenbridge.errors import TenbridgeError, UnavailableError, VersionNotReadyError
 from tenbridge.index.column import get_vector_path
 from tenbridge.node.builds.embedding import RowEmbedder
@@ -38,6 +40,15 @@ ENCODER_TIMEOUT_S = 30.0
 ENCODER_POLL_INTERVAL_S = 0.1
 # With a larger share done when a peer has finished, the rest takes no longer than that peer's segment build.
 MIN_DONE_SHARE = 0.5
+# An event loop that waits for a core for more of the time shows that the machine has no idle time to spend.
+MAX_WAITING_SHARE = 0.4
+
+
+async def _require_idle_cores() -> None:
+    start_time, start_waiting_s = read_clock(), read_waiting_seconds()
+    await asyncio.sleep(CHECK_INTERVAL_S)
+    if read_waiting_seconds() - start_waiting_s > MAX_WAITING_SHARE * (read_clock() - start_time):
+        raise UnavailableError("the machine's cores are saturated")
 
 
 class LocalBackfill:
@@ -87,6 +98,7 @@ class LocalBackfill:
         # Idle priority does not cover shared caches, sibling threads, or the host of a virtual machine.
         job_count = min(max(len(os.sched_getaffinity(0)) // 2, 1), EMBED_JOB_THREAD_COUNT)
         try:
+            await _require_idle_cores()
             # Until then this node asks no peer, which would embed the requested rows through its event loop.
             async with asyncio.timeout(ENCODER_TIMEOUT_S):
                 while (encoder := self._slots.encoders.get(sha256)) is None:
