@@ -41,6 +41,7 @@ One file per bug, with its cause, fix and test.
 - [A late bank that the others block delays every cutover](blocked-bank-holds-cutover.md)
 - [Fragments of a broken private CSV row were shared](broken-csv-shares-private-text.md)
 - [A build's duration reveals a bank's size (open)](build-duration-reveals-size.md)
+- [A build stops all answers on a saturated machine (open)](build-stops-saturated-machine.md)
 - [Bursts and retries overdrew quotas (a remainder is open)](bursts-and-retries-overdraw-quotas.md)
 - [One user's matches delayed every other user's events](busy-watch-delays-other-users.md)
 - [A search's filter replaced the shared site filter](call-filter-drops-site-filter.md)
@@ -258,6 +259,7 @@ One file per bug, with its cause, fix and test.
 - [A failed read of a mapped index file killed the node](mapped-read-sigbus.md)
 - [A member was neither searched nor listed as missing](member-omitted-silently.md)
 - [After a change of members during a build, one dead bank stopped every search](member-swap-needs-every-site.md)
+- [A brief memory shortage hung a node for ever](memory-cap-hangs-node.md)
 - [A brief memory shortage hung a node for ever](memory-cap-hangs-node.md)
 - [A missing notice, and a rounded minimum coverage](merged-answer.md)
 - [A changed `min_coverage` was ignored while a bank had not joined](min-coverage-while-joining.md)

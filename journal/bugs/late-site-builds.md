@@ -26,6 +26,9 @@
 
 **Fix.** The node embeds rows of the active version in its own threads, with the encoder that it has loaded for puts. It embeds those only if no replica has them, so no search of that shard is delayed. Slow encoders still use the worker.
 
+**Result.** A site of 2,000 documents, restarted beside eight busy loops on four cores, served after 8.9, 8.3, 10.6, 12.0, 8.3 and 10.2 s before. Afterwards it took 1.0, 1.0, **10.6,** 1.0, 1.0 and 0.8 s, in alternating sets of three.
+The slow restart was not traced.
+
 **Cost.** That work has the node's priority, and decodes its records under the GIL.
 
 ## Disk space

@@ -19,6 +19,16 @@ The share travels in the report's `fraction`, which was unused at the stage `rea
 
 **Result.** The tester's script, once, at a load average of 50 on 32 cores: 1.05 rows per document, in 103 s.
 
+**Seed 1009,** unchanged, with three sites for 300 s on a busy machine. It also passed before these fixes, so its passes prove less than the script does.
+
+| Source | Violations | Searches that waited, and were late or failed | Filtered searches that failed | Moved replicas | Cutovers |
+|---|---|---|---|---|---|
+| e472152a, before | None | 3 of 269 | 0 of 754 | 223 | 7 |
+| With these fixes and [those of late sites](late-site-builds.md) | None | 0 of 255 | 1 of 710 | 163 | 10 |
+| The same | None | 13 of 519 | 6 of 659 | 172 | 10 |
+
+`run --seed 5 --spares 2 --local-backfill --backups --duration 150` covered moves during local embedding: no violation in 58 resizes and 18 cutovers. Its restores go to separate clusters, so a restore during local embedding is still untested.
+
 **Cost.** A move also copies the building version before its exchange. A learner that cannot store that version delays the resize until the cutover.
 Each node still has a fixed share of `reembed_rate_limit`, so the last blocks are embedded below the limit.
 
