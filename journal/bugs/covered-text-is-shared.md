@@ -26,7 +26,7 @@ Nor does one pass whose OCR text is painted under a scan of 77% of its page. Tha
 - Comparing the page with and without each text object. White text over black text changes the page too.
 - Hiding the cells under a chart. A spreadsheet program inserts it over its own table, which it shows.
 
-**Open.** A cell under a chart, and by reading, text under a group of VML shapes. Text under a DOCX picture or under a text box that is not black. Unpainted PDF text over a picture, and any text under a picture of a whole page: these are the bytes of an OCR layer, and only OCR could compare them.
+**Open.** A cell under a chart. Text under a DOCX picture or under a text box that is not black. Unpainted PDF text over a picture, and any text under a picture of a whole page: these are the bytes of an OCR layer, and only OCR could compare them.
 A table with two plain headers and one row is the same text as a form, and is shared; a form with three columns is rejected. Each has an expected failure in `tests/known_issues/test_loading.py`.
 
 **Cost.** A DOCX file with a coloured bar or an empty white box in front of its text needs `--hidden-content load`. The least CPU time of five runs, on a busy machine: a black PDF page took 12 ms before and 13 ms now, with the [joined lines](layout-and-ids-lose-text.md); one with two colours 18 and 26 ms. Two of three runs of the new code were slower, at up to 24 and 33 ms.

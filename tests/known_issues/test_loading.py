@@ -8,7 +8,7 @@ from tenbridge.errors import ConflictError, InvalidRequestError
 from tests.known_issues.support import SETTINGS, SINGLE_NODE, KnownIssueError, detect_known_issue
 from tests.loading.memory_site import MemorySite, create_chunks
 from tests.loading.support import read_file, write_file
-from tests.loading.test_pdf_files import SECRET, draw_card, draw_letter, draw_pdf
+from tests.loading.test_pdf_files import SCAN, SECRET, draw_card, draw_letter, draw_pdf
 from tests.loading.test_word_files import WHITE, create_with_shape
 from tests.loading.test_workbooks import create_workbook
 from tests.support.commands import run_command
@@ -85,6 +85,17 @@ def test_unpainted_text_over_a_picture_is_not_shared(tmp_path):
     text, _ = read_file(tmp_path, ".pdf", draw_pdf(draw_page))
     with detect_known_issue():
         assert "Varga" not in text
+
+
+@pytest.mark.xfail(reason="a redaction by a picture has the same bytes", raises=KnownIssueError, strict=True)
+def test_scan_with_margins_above_its_ocr_text_is_loaded(tmp_path):
+    def draw_page(canvas):
+        canvas.drawString(120, 350, SECRET)
+        canvas.drawImage(SCAN, 30, 62, 535, 720)
+
+    text, _ = read_file(tmp_path, ".pdf", draw_pdf(draw_page))
+    with detect_known_issue():
+        assert "Varga" in text
 
 
 @pytest.mark.xfail(reason="the same text is a form with two fields", raises=KnownIssueError, strict=True)

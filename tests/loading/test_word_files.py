@@ -231,8 +231,12 @@ def create_with_shape(properties, text="", anchor="", wrapping="wrapNone", size=
         create_with_element(
             '<w:pict><x:rect style="position:absolute;width:4in;height:9pt" fillcolor="black [1]"/></w:pict>'
         ),
+        create_with_element(
+            '<w:pict><x:group style="position:absolute;width:4in;height:1in" coordsize="4000,1000">'
+            '<x:rect style="position:absolute;width:3000;height:150" fillcolor="black"/></x:group></w:pict>'
+        ),
     ],
-    ids=["default", "labelled", "white", "behind", "thick line", "VML"],
+    ids=["default", "labelled", "white", "behind", "thick line", "VML", "VML group"],
 )
 def test_shape_that_may_cover_text_rejects_a_shared_file(tmp_path, content):
     assert read_file(tmp_path, ".docx", content)[0].startswith("rejected: an opaque shape in the document")

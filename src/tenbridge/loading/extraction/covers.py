@@ -15,6 +15,7 @@ _OPAQUE_ALPHA = 90_000
 _FILLS = ("{*}noFill", "{*}solidFill", "{*}gradFill", "{*}blipFill", "{*}pattFill", "{*}grpFill")
 _BLACK_COLORS = ("000000", "#000000", "#000", "black", "windowtext", "tx1", "dk1")
 _LINE_GEOMETRY = re.compile(r"line|\w+Connector\d")
+_VML_SHAPES = ("{*}rect", "{*}roundrect", "{*}oval", "{*}shape")
 _VML_LENGTH = re.compile(r"(\d+(?:\.\d+)?)(pt|in|cm|mm|px)")
 _POINTS_BY_UNIT = {"pt": 1, "in": 72, "cm": 72 / 2.54, "mm": 72 / 25.4, "px": 0.75}
 
@@ -86,8 +87,11 @@ def may_cover_text(element: Any, *, is_in_body: bool) -> bool:
                 )
                 if _is_cover(shape, color, width, thickness, is_in_front=is_in_front):
                     return True
-    shapes = element.iterchildren("{*}rect", "{*}roundrect", "{*}oval", "{*}shape")
-    return any(_is_vml_cover(each, is_in_body=is_in_body) for each in shapes)
+    return any(
+        _is_vml_cover(shape, frame, is_in_body=is_in_body)
+        for frame in element.iterchildren("{*}group", *_VML_SHAPES)
+        for shape in (frame.iter(*_VML_SHAPES) if frame.tag.endswith("}group") else [frame])
+    )
 
 
 def _is_cover(shape: Any, color: str | None, width: float, height: float, *, is_in_front: bool) -> bool:
@@ -97,16 +101,36 @@ def _is_cover(shape: Any, color: str | None, width: float, height: float, *, is_
     return color in _BLACK_COLORS or (is_in_front and not has_text)
 
 
-def _is_vml_cover(shape: Any, *, is_in_body: bool) -> bool:
-    style = dict(each.partition(":")[::2] for each in shape.get("style", "").replace(" ", "").split(";"))
-    wraps_text = any(each.get("type", "none") != "none" for each in shape.iterchildren("{*}wrap"))
+def _read_vml_style(shape: Any) -> dict[str, str]:
+    return dict(each.partition(":")[::2] for each in shape.get("style", "").replace(" ", "").split(";"))
+
+
+def _measure_vml_shape(shape: Any, frame: Any) -> list[float]:
+    """Return the width and height in points. A group's members have its coordinates, which have no unit."""
+    lengths = [_read_vml_style(shape).get(each, "") for each in ("width", "height")]
+    if shape is frame:
+        matches = map(_VML_LENGTH.fullmatch, lengths)
+        return [float(each[1]) * _POINTS_BY_UNIT[each[2]] if each else 0 for each in matches]
+    group = shape.getparent()
+    unit_counts = group.get("coordsize", "1000,1000").replace(" ", "").split(",")
+    return [
+        size * int(length) / int(count) if length.isdecimal() and count.isdecimal() and int(count) else size
+        for size, length, count in zip(
+            _measure_vml_shape(group, frame), lengths, [*unit_counts, ""], strict=False
+        )
+    ]
+
+
+def _is_vml_cover(shape: Any, frame: Any, *, is_in_body: bool) -> bool:
+    """`frame` is the outermost group of `shape`, or `shape` itself."""
+    style = _read_vml_style(frame)
+    wraps_text = any(each.get("type", "none") != "none" for each in frame.iterchildren("{*}wrap"))
     is_opaque = shape.get("filled") not in ("f", "false") and shape.find("{*}fill[@opacity]") is None
     is_picture = next(shape.iterchildren("{*}imagedata", "{*}textpath"), None) is not None
     is_shown = style.get("position") == "absolute" and style.get("visibility") != "hidden"
     if not (is_shown and is_opaque) or wraps_text or is_picture:
         return False
-    matches = (_VML_LENGTH.fullmatch(style.get(each, "")) for each in ("width", "height"))
-    width, height = (float(each[1]) * _POINTS_BY_UNIT[each[2]] if each else 0 for each in matches)
+    width, height = _measure_vml_shape(shape, frame)
     # Word appends the theme's index, as in `black [3213]`.
     color = shape.get("fillcolor", "white").partition(" ")[0].lower()
     is_in_front = is_in_body and not style.get("z-index", "").startswith("-")
