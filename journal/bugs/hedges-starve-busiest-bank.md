@@ -36,6 +36,7 @@ Without dead nodes, seeds 101 to 132 gave 167 and 166 ms, and 101 with both at 3
 
 **On real processes, no gain was shown.** On an idle 32-core machine, `benchmarks.site_collapse --sites 10 --banks 6 --node-cores 1 --competitors 5 --documents 5000 --rates 900 --kill-node` missed 23% and 31% before
 (a third run timed out), and 23%, 15% and 32% after. That load exceeds what the two nodes can serve, and both are paused together, so it does not test these rules.
+With `--competitors 3 --rates 600`, on a machine with a load average of 50 to 125, p99 was 868, 320 and 940 ms before, and 285, 2,772 and 618 after, with 0 to 0.5% misses in both.
 
 **Open.** The series was not repeated. A site hedge still repeats the scans of all sets, now in their spare time. And the last node of a set refuses a scan that would wait for a quarter of its timeout, although
 no replica can take it: `test_last_node_of_a_set_serves_a_backlog_that_fits_in_the_timeout` in `tests/search/test_overload.py` is the expected failure.

@@ -47,6 +47,29 @@ So most answers that were late are now refusals, and the timely ones are about a
 
 **Rejected.** Replacing a late answer by 429 would satisfy the check, and help no user. One 429 for a whole batch would be cheaper, but changes the API.
 
+## Every run of the fault check
+
+Options, seeds and checkers are [as before](../promise-check.md), and all but the first run had the [new client](fault-check-counts-its-own-delays.md). Seeds 802, 26 and 35 had four cores, which other work shared.
+The load average of the 32 cores is that at the run's end. No seed was repeated on the same code.
+
+| Seed | Code | Load | Waiting searches that were late or failed | Result |
+|---|---|---|---|---|
+| 802 | e472152a, before these fixes | About 50 | 0 of 20 | Passed |
+| 802 | 14a274bb | 97 | 1 of 172 | Passed |
+| 26 | 14a274bb and a part of 047224e4 | 89 | 0 of 93 | Passed |
+| 35 | The same | 121 | 37 of 146 | **Failed `deadlines`** |
+| The six short runs | 047224e4 | 32, from 110 | | Passed |
+| 35 | About 29b1b09c | 72 | 1 of 76 | Passed |
+| 27 | The same | 51 | 2 of 184 | Passed |
+| 802 | 7ca6ca10 | 34 | 1 of 17 | Passed |
+| The six short runs | 7ca6ca10 | 52 | | Passed |
+| 35 | 7ca6ca10 | 46 | 0 of 59 | Passed |
+| 26 | 7ca6ca10 | 59, from 125 | 46 of 562 | Passed |
+
+In the failed run, 20 searches of two bursts had `timeout_ms=300` and lacked their own site, whose nodes were starved, and 16 lacked it because it was late for a cutover. **No later change aimed at either,** so
+the later passes may be due to the lower load. In the last run, one burst had 36 searches with 503 `timeout` and 49 late answers, and a search outside it still lost its response to the wait for its audit record.
+Two further runs of seed 802 had frequent bursts and six busy loops, on the code before these fixes: the one with the old client failed, and the other passed `deadlines`.
+
 **Open.** A refused batch still takes about 0.6 ms, so enough of them exceed any timeout. And a process that gets no CPU time at a deadline answers late:
 `test_gateway_without_cpu_at_the_deadline_answers_in_time` in `tests/search/test_overload.py` is the expected failure. It replaces one that timed a burst, and passed or failed with the machine's load.
 
