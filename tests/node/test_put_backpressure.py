@@ -190,9 +190,10 @@ def test_tail_that_bulk_puts_may_leave_depends_on_the_search_rate(search_rate, t
         ("12 " * 1_000, True),
         ("\u0661\u0662 " * 1_000, True),
         ("word " * 1_000, False),
+        ("0a1b" * 2_000, False),
         ("\u8a9e" * 3_000, False),
     ],
-    ids="abcde",
+    ids="abcdef",
 )
 def test_single_put_is_paced_by_its_cost(monkeypatch, text, is_paced):
     service, _ = run_mocked_put(monkeypatch, PutRequest(0, b"key", [Document("a", text)]))

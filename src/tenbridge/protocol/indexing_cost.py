@@ -29,19 +29,27 @@ def _get_digit_table() -> NDArray[np.bool_]:
     return np.array([chr(code).isdecimal() for code in range(1 << 16)])
 
 
+def _count_runs(mask: NDArray[np.bool_]) -> NDArray[np.int64]:
+    """Return the number of runs of true values that start in each window."""
+    mask = np.concatenate([[False], mask, np.zeros(-len(mask) % _WINDOW_BYTES, np.bool_)])
+    is_start = (mask[1:] > mask[:-1]).view(np.uint8).reshape(-1, _WINDOW_BYTES)
+    counts: NDArray[np.int64] = is_start.sum(axis=1, dtype=np.uint8).astype(np.int64)
+    return counts
+
+
 def estimate_indexing_cost(contents: Iterable[bytes]) -> int:
     content = b"".join(contents)
     if len(content) <= _MAX_UNREAD_BYTES:
         return len(content)
-    codes = np.frombuffer(content, np.uint8)
+    codes: NDArray[np.unsignedinteger] = np.frombuffer(content, np.uint8)
     if np.count_nonzero(codes >= _FIRST_DIGIT_LEAD_BYTE) * _MAX_BYTES_PER_FOREIGN_CHARACTER < len(codes):
         is_digit = codes - ord("0") < 10
     else:
-        text = content.decode(errors="ignore").encode("utf-16-le")
-        is_digit = _get_digit_table()[np.frombuffer(text, np.uint16)]
-    is_digit = np.concatenate([[False], is_digit, np.zeros(-len(is_digit) % _WINDOW_BYTES, np.bool_)])
-    is_group_start = (is_digit[1:] > is_digit[:-1]).view(np.uint8).reshape(-1, _WINDOW_BYTES)
-    group_counts = np.minimum(is_group_start.sum(axis=1, dtype=np.uint8), _MAX_COSTLY_GROUPS).astype(np.int64)
+        codes = np.frombuffer(content.decode(errors="ignore").encode("utf-16-le"), np.uint16)
+        is_digit = _get_digit_table()[codes]
+    # One word is one group, however often its letters and digits alternate, as in a hexadecimal digest.
+    word_counts = _count_runs(is_digit | ((codes | 0x20) - ord("a") < 26))
+    group_counts = np.minimum(np.minimum(_count_runs(is_digit), word_counts), _MAX_COSTLY_GROUPS)
     return len(content) + int(group_counts @ group_counts)
 
 
