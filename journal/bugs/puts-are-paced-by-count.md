@@ -15,7 +15,7 @@ was counted in bytes, and one entry could hold 1 MiB, although a MiB takes this 
 | Statement lines | 57 | 3.2 |
 | Numbers of 12; 8; 5; 4 digits | 40; 68; 162; 250 | 2.5; 4.1; 8.0; 11 |
 | Numbers of 3; 2 digits; the latter in a field | 464; 381; 481 | 17; 24; 24 |
-| Numbers of 2 digits between commas; hexadecimal words | 107; 111 | 24; 17 |
+| Numbers of 2 digits between commas; hexadecimal words | 107; 111 | 24; 4.1 |
 | Numbers of 3 Arabic-Indic digits | 251 | 10 |
 
 **Fix.**
@@ -38,7 +38,11 @@ build's index would cover every script, but only after the first entries have pa
 | Numbers of 2 digits | 2 of 44 / 0 of 208 | 0.96 / 0.15 | 3.7 / 15.6 | 3.4 / 13.5 |
 | Case notes, 55 MB | 0 / 0 | 0.22 / 0.25 | 16.0 / 10.0 | 5.1 / 5.7 |
 
-**Cost.** Such loads now run at the pace of their indexing, 2.5 to 4 times slower. A paced single put has the timeout of a bulk write, 30 s.
+**Cost.** Such loads now run at the pace of their indexing, 2.5 to 5 times slower; a later pair of runs took 28 s against 12.5 with searches, and 14 against 2.7 without.
+A paced single put has the timeout of a bulk write, 30 s. A tester saw one of 200 KB wait 6.3 s beside a bulk load. If a node's term builder is stuck, each such put waits 15 s, which exceeds the 10 s of a 0.2.0 gateway.
+
+**Corrections after a test.** A hexadecimal digest of 12 KB counted as 17 times its size, although it is one word. Beside searches, 500 of them took 1.0 to 2.1 s against 0.5 to 1.7 s before the fix, and once 10 s against 2.4.
+A window now has at most as many groups as words, and they take 0.2 to 1.7 s. The builder's delay was a wrong guess: ending it early gained nothing. A retry also paced its applied entries again, and no longer does.
 
 **Open.** An entry holds whole records, so one record of several MiB of numbers is still indexed in one step of seconds. Applying it in parts would show a search a part of the record.
 

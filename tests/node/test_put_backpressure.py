@@ -109,6 +109,7 @@ def test_only_bulk_puts_wait_for_the_backlog_of_another_shard(monkeypatch):
     monkeypatch.setattr(document_service, "prepare_key", AsyncMock())
     replica.state.store.read_result.return_value = None
     replica.state.store.list_unfinished_ids.return_value = []
+    replica.state.is_key_applied = b"applied".__eq__
 
     async def run_puts():
         documents = [Document("a", "text"), Document("b", "text")]
@@ -215,12 +216,18 @@ def test_costly_put_of_several_records_is_split(monkeypatch, word, ids, level, n
     assert run_mocked_put(monkeypatch, request, level)[1].needs_split == needs_split
 
 
+def test_repeated_put_is_not_paced_again(monkeypatch):
+    service, _ = run_mocked_put(monkeypatch, PutRequest(0, b"applied", [Document("a", "x" * 250_000)]))
+    assert not service._backlog_limiter.reserve_bytes.called
+
+
 def run_mocked_put(monkeypatch, request, level=2):
     replica = Mock(commit_command=AsyncMock())
     replica.state.store.feature_level = level
     replica.terms.is_falling_behind.return_value = False
     replica.state.store.read_result.return_value = None
     replica.state.store.list_unfinished_ids.return_value = []
+    replica.state.is_key_applied = b"applied".__eq__
     shards = Mock(get_replica=lambda _: replica, shard_count=1)
     service = document_service.DocumentService(
         Mock(), shards, Mock(), Mock(), Mock(), BackgroundBudget(), Mock()

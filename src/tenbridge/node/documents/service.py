@@ -179,7 +179,8 @@ class DocumentService:
         if cost > MAX_ENTRY_COST and await _request_split(replica, request):
             return PutReply(0, needs_split=True)
         await self.wait_for_term_index(replica, request.documents)
-        if is_put_paced(len(request.documents), cost):
+        # A repetition adds no row, and pacing it again could keep a long request from ever finishing.
+        if is_put_paced(len(request.documents), cost) and not replica.state.is_key_applied(request.key):
             command, first_row = await self._commit_bulk_put(replica, request, cost)
         else:
             command, first_row = await self._commit_put(replica, request)
