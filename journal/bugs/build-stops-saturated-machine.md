@@ -24,7 +24,7 @@ The answers stop as the workers begin to embed. **The workers' share of the CPU 
 | A preempted worker keeps the vector file's lock, for which a put's write waits on the event loop | **Seen,** in the loops' kernel stacks beside busy loops: in three of five builds, for up to 0.15 s. That is too short to explain the collapse, but a fresh machine's page faults may lengthen it. |
 | Loading the model | **Seen.** With five sites on four cores, lapses cluster in the 5 s in which all processes hash and load it, with and without the local backfill. The loops then lag by up to 2 s, mostly asleep, probably for the GIL. |
 
-**The small runs did not reproduce the collapse of the local backfill.** Fourteen runs of five or six sites on four cores of a busy machine had 0 to 24 lapses. The only one whose answers stopped, for 10 s, used the shared backfill.
+**The small runs did not reproduce the collapse of the local backfill.** Thirteen runs of five or six sites on four cores of a busy machine had 0 to 24 lapses. The only one whose answers stopped, for 10 s, used the shared backfill.
 0.2.0 was not run at that size. A run of 40 sites with a third of them in each variant exceeded its time limit, and gave no result.
 
 ## Changes
@@ -32,6 +32,8 @@ The answers stop as the workers begin to embed. **The workers' share of the CPU 
 - A node whose loop waits for a core over 40% of the time uses the shared backfill, as 0.2.0 did. The saturated loops waited 70 to 85%. [One earlier run](../one-machine-comparison.md#6b2f8cc8-against-release-020) with that backfill had 4 lapses.
 - A put writes no vector into a file that a job is writing. The shared backfill obtains those rows afterwards. The lock was then not seen in three builds.
 - The shared backfill read and hashed the whole model up to five times at once, only for its configuration. It now asks the loaded encoder.
+
+With all three, a further small run at 800 queries/s used the shared backfill on all 12 eligible nodes. It had 11 lapses, and answered at least 167 searches per second throughout.
 
 **None of these has been measured with 40 sites,** so the known issue stays.
 

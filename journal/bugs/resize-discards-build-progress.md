@@ -26,6 +26,7 @@ The share travels in the report's `fraction`, which was unused at the stage `rea
 | e472152a, before | None | 3 of 269 | 0 of 754 | 223 | 7 |
 | With these fixes and [those of late sites](late-site-builds.md) | None | 0 of 255 | 1 of 710 | 163 | 10 |
 | The same | None | 13 of 519 | 6 of 659 | 172 | 10 |
+| With all later fixes of builds | None | 0 of 92 | 0 of 598 | 167 | 7 |
 
 `run --seed 5 --spares 2 --local-backfill --backups --duration 150` covered moves during local embedding: no violation in 58 resizes and 18 cutovers. Its restores go to separate clusters, so a restore during local embedding is still untested.
 
