@@ -13,6 +13,6 @@ A put of `ID#N` gave it a new row, which a concurrent deletion had not selected.
 **Rejected.** Putting them with the older command that queues no cleanup. The chunks would still get new rows.
 
 **Cost.** One command at feature level 2. A first version kept these documents' revisions, and a tester showed that a conditional put with the former flag then shared one again.
-Their revisions now rise by 2^52, for which a replica keeps their rows in memory.
+A second added 2^52, and another tester saw the revision fall at the next put. They now take the next row's revision, for which a replica keeps their rows in memory (`tests/storage/test_hidden_rows.py`).
 
 **Test.** `test_finalisation_keeps_the_rows_of_the_split_records_that_it_hides`.

@@ -11,3 +11,8 @@
 **Rejected.** Accepting after the reopening has committed: gateways answer these checks only while the site is closed. Refusing conditional puts while the site is closed, which was the first fix: a tester passed it with `if_revision`, which the loader needs in order to repeat lost writes.
 
 **Cost.** One small entry per conditionally updated record, in a shard that has ever lost data. A numbered row that `load` saves again over its revived copy is still listed.
+
+## Chunks and flags
+
+A later tester saved each record of a closed site as it was read, with `if_revision`. That hid a lost chunk removal and a lost `private` flag, because only the first chunk was marked, and the explicit flag counted as a choice.
+A conditional put now settles neither (`test_conditional_put_settles_no_lost_chunk_removal_or_private_flag`). The cost is that sharing such a record on purpose needs a put without a condition.

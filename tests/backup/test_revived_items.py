@@ -130,6 +130,23 @@ def test_every_transaction_of_the_gateways_file_is_synced(tmp_path):
     assert asyncio.run(read_sync_mode()) == [(full_mode,)]
 
 
+def test_conditional_put_settles_no_lost_chunk_removal_or_private_flag(cluster, tmp_path):
+    admin, loader = create_clients(cluster)
+    lines = [{"id": "report", "chunks": ["summary", "informant"]}, {"id": "memo", "text": "informant"}]
+    loader.put_documents(lines)
+    admin.create_backup(tmp_path / "backup")
+    loader.put_document("report", "summary")
+    loader.put_document("memo", "informant", private=True)
+    restore_from_nothing(cluster, tmp_path / "backup")
+    for line in lines * 2:
+        loader.put_documents(
+            [line | {"private": False, "if_revision": loader.get_document(line["id"]).revision}]
+        )
+    assert list_revived_items(admin) == {"report": "shortened", "memo": "private"}
+    loader.put_documents(line | {"private": False} for line in lines)
+    admin.change_policy(reopen=True)
+
+
 def test_discard_reports_the_removals_of_documents_that_the_shard_had_lost(cluster, tmp_path):
     admin, loader = create_clients(cluster)
     put_all(loader, ["hidden", "kept"], "old")

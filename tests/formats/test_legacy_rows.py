@@ -157,12 +157,15 @@ def test_finalisation_keeps_the_rows_of_the_split_records_that_it_hides(start_cl
         cluster.kill(name)
     cluster.start()
     cluster.wait_until_healthy("site-00")
-    stored = {each.id: (each.revision % 2**52, each.private) for each in map(loader.get_document, ids)}
-    assert stored == {each: (revision, True) for each, revision in revisions.items()}
+    stored = {each.id: each for each in map(loader.get_document, ids)}
+    assert all(each.private and each.revision > revisions[key] for key, each in stored.items())
     edit = {"id": "note-2", "text": "edited", "private": False}
     with pytest.raises(ConflictError, match="if_revision"):
         loader.put_documents([edit | {"if_revision": revisions["note-2"]}])
-    loader.put_documents([edit | {"private": True, "if_revision": loader.get_document("note-2").revision}])
+    loader.put_documents([edit | {"private": True, "if_revision": stored["note-2"].revision}])
+    assert loader.get_document("note-2").revision > stored["note-2"].revision
+    # No put has replaced the other records, which would have deleted their chunks.
+    assert len(loader.read_documents(ids)) == len(ids) - 1
     assert len(list(loader.iterate_documents(private_only=True))) == len(ids) / 2
     loader.delete_document("note-0")
     assert [each.id for each in loader.read_documents(["note-0#2", "note-1#2"])] == ["note-1#2"]

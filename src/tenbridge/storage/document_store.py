@@ -5,7 +5,7 @@ Changes collect in one batch, which `commit` writes atomically together with the
 
 import hashlib
 import struct
-from bisect import bisect_left
+from bisect import bisect_left, bisect_right
 from collections.abc import Callable, Container, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from functools import cache, partial
@@ -68,7 +68,7 @@ _RECORD = b"r"  # live row, or one that `put_history.py` retains -> Document
 _ROW_TERM = b"s"  # first row that a term assigned -> that term
 _TOMBSTONE = b"u"  # digest of an id that a delete has named, known or not -> see `legacy_restore/origins.py`
 _PRIVATE_ROWS = b"v"  # first row of a put -> its private rows
-_HIDDEN_ROWS = _PRIVATE_ROWS + b"h"  # first row of a call of `hide_rows` -> its rows
+_HIDDEN_ROWS = _PRIVATE_ROWS + b"h"  # row count at a call of `hide_rows`, its first row -> its rows
 _DEAD_ROWS = b"x"  # log index -> rows that the entry removed
 
 # From feature level 2 on, a result may have this item before that of its epoch.
@@ -76,8 +76,6 @@ _USER_ITEM = -1
 
 # More rows than a shard can assign in the duration of one generation number. Revisions stay below 2**53.
 _REVISIONS_PER_GENERATION = 100_000
-# `hide_rows` changes a document within its row. No other revision is this high.
-_HIDDEN_REVISION_OFFSET = 2**52
 
 
 _pack_number = struct.Struct(">Q").pack
@@ -278,11 +276,13 @@ class DocumentStore:
         _convert_plain_tombstones(self._database)
         # `shared_rows` are those that other sites and training may see.
         self.rows, self.shared_rows = self._table.create_snapshots()
+        # The row count at which each row was hidden, and the distinct counts in ascending order.
         self._hidden_rows = {
-            row
-            for _, rows in scan_prefix(self._database, _HIDDEN_ROWS)
+            row: int.from_bytes(key[:8])
+            for key, rows in scan_prefix(self._database, _HIDDEN_ROWS)
             for row in msgspec.msgpack.decode(rows)
         }
+        self._hiding_row_counts = sorted(set(self._hidden_rows.values()))
         self._private_rows: list[int] = []
         self._new_ids: list[bytes] = []
         self._dead_rows: list[int] = []
@@ -324,9 +324,15 @@ class DocumentStore:
         self.write_value("has_restored_state", True)
 
     def get_revision(self, row: int) -> int:
-        """A shard assigns lost rows again, so each loss moves the revisions beyond all earlier ones."""
-        offset = _HIDDEN_REVISION_OFFSET if row in self._hidden_rows else 0
-        return self.loss_generation * _REVISIONS_PER_GENERATION + row + 1 + offset
+        """A shard assigns lost rows again, so each loss moves the revisions beyond all earlier ones.
+
+        Hidden rows take the revision of the next row, which moves all later ones by one.
+        """
+        if (row_count := self._hidden_rows.get(row)) is None:
+            number = row + bisect_right(self._hiding_row_counts, row)
+        else:
+            number = row_count + bisect_left(self._hiding_row_counts, row_count)
+        return self.loss_generation * _REVISIONS_PER_GENERATION + number + 1
 
     def get_row_term(self, row: int) -> int:
         """Return the term of the row's put, or 0 if an earlier release has saved it."""
@@ -368,8 +374,10 @@ class DocumentStore:
             self._batch.put(_RECORD + _pack_number(row), _encode(document))
         if rows:
             self._private_rows = rows
-            self._hidden_rows.update(rows)
-            self._batch.put(_HIDDEN_ROWS + _pack_number(rows[0]), _encode(rows))
+            self._hidden_rows |= dict.fromkeys(rows, row_count := self.rows.row_count)
+            if self._hiding_row_counts[-1:] != [row_count]:
+                self._hiding_row_counts.append(row_count)
+            self._batch.put(_HIDDEN_ROWS + _pack_number(row_count) + _pack_number(rows[0]), _encode(rows))
 
     def read_put_ids(self, first_row: int) -> list[bytes]:
         """Return the ids of the put that starts at `first_row`. An erased id is empty."""

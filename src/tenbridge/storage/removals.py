@@ -7,7 +7,7 @@ from functools import cache
 
 import msgspec
 
-from tenbridge.protocol.chunk_ids import is_chunk_id
+from tenbridge.protocol.chunk_ids import get_record_id, is_chunk_id
 from tenbridge.protocol.data_loss import EntryId
 from tenbridge.protocol.documents import hash_document_id
 from tenbridge.protocol.generations import get_generation
@@ -50,18 +50,20 @@ def record_private_puts(store: DocumentStore, ids: list[bytes]) -> None:
 def record_shared_puts(store: DocumentStore, command: PutRecordsCommand) -> None:
     """Call it before saving `command`. A put without a flag may inherit one that a loss has undone.
 
-    A put with a condition may likewise have found a record whose delete is lost.
+    A put with a condition may likewise have read a record, a chunk or a flag whose removal is lost.
     """
     if store.feature_level < REMOVALS_LEVEL or not (store.loss_generation or read_backup_generation(store)):
         return
-    for index, document_id in enumerate(command.ids) if command.if_exists else ():
-        if (
-            command.if_exists.get(document_id.decode())
-            and (former_row := store.find_row(document_id.decode())) is not None
-        ):
+    updated_indexes = [
+        index
+        for index, document_id in (enumerate(command.ids) if command.if_exists else ())
+        if command.if_exists.get(get_record_id(document_id.decode()))
+    ]
+    for index in updated_indexes:
+        if (former_row := store.find_row((document_id := command.ids[index]).decode())) is not None:
             rows = store.rows.row_count + index, find_unconditional_row(store, document_id, former_row)
             store.write_entry(_UPDATED_ROW + hash_document_id(document_id), _ROW_PAIR.pack(*rows))
-    other_indexes = {*command.private_indexes, *command.absent_flag_indexes}
+    other_indexes = {*command.private_indexes, *command.absent_flag_indexes, *updated_indexes}
     for index, document_id in enumerate(command.ids):
         if index not in other_indexes and not is_chunk_id(document_id.decode()):
             row = store.rows.row_count + index
