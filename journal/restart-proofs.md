@@ -24,7 +24,7 @@ A replica may omit a silent voter only if it knows that no later process of itse
 ## The rules
 
 A stopping replica ceases to acknowledge, and then creates a *stop record*: its term, durable position and lease duration. Its successor gets exactly one record.
-If the disk matches it and it is confirmed, a voter that is silent for an election timeout is omitted. That is an ordinary Raft restart, as [before](bugs/dead-replica-and-restart.md).
+If the disk matches it and it is confirmed, a voter that is silent for an election timeout is omitted. Nor does the replica borrow a position. That is an ordinary Raft restart, as [before](bugs/dead-replica-and-restart.md).
 
 **Through `execv`,** the record is in an environment variable that names the pid. It needs no confirmation: it is as safe as the memory of a paused process.
 A move's restart first waits, for up to 10 s after the start, until the replicas that the node keeps have recovered. Others have no record to pass on.
@@ -37,7 +37,7 @@ A move's restart first waits, for up to 10 s after the start, until the replicas
 3. If only one voter answers at the stop, or there is no witness, the record names one voter, who confirms it alone.
 4. A change of the configuration discards the tokens, and a record needs the issuer's configuration to be its own, with at most three participants. No change can then bypass both.
 5. The record also holds the tokens that the replica has issued, so that two replicas can stop at once. The file is deleted before the next process answers anything.
-   If it returns with an old disk, that is the one permitted fault, and the peer's disk is intact. So these tokens expire when the own recovery ends.
+   If it returns with an old disk, that is the one permitted fault, and the peer's disk is intact. So these tokens expire when the own recovery ends. A peer that still runs gets a new one before that.
 6. A token from disk counts only together with the witness. Otherwise two disks that are rolled back together would confirm each other. That exceeds the guarantees, but loses nothing while both wait for the third.
 
 All this needs feature level 2: after a downgrade, an earlier release would leave the file and the variable outdated. Level 1 keeps the stop notice.
@@ -47,7 +47,7 @@ All this needs feature level 2: after a downgrade, an earlier release would leav
 `shard_log_stop_records.py` adds both kinds of restart to the membership simulation, with sites of up to six nodes, and old disks that often hold a record. A gateway runs the code of a node without a replica, which stands for it there.
 Its first version passed 6,400 seeds, but proved little: a record that needs no confirmation passed 300 of them too. So three seeds in seven now replay a record on purpose, with random delays and cut links.
 Of 180 such seeds, 71 fail without the confirmation, and 7 if either voter suffices. The three other mutations of the tokens fail none.
-Seeds 0 to 6,999 pass. They replayed 8,867 records, confirmed 15,315, and omitted a silent voter 4,491 times.
+Seeds 0 to 6,999 pass. They replayed 8,867 records, confirmed 15,315, and omitted a silent voter 4,491 times. Seeds 0 to 2,799 passed again after [the last fixes](bugs/crash-during-resize-stops-shard.md).
 `test_stop_records.py` has a scenario for each rule and each unsafe option, which loses a write only with the mutation.
 
 On processes, two runs of `python -m tests.faults deaths` with three sites killed 30 nodes during resizes. No checker found a violation. Every shard had three serving voters, and the moves had ended, after at most 80 s.

@@ -1,12 +1,13 @@
 """A planned restart survives another node's death, and no old disk passes for the newest, in virtual time."""
 
 from dataclasses import replace
+from itertools import permutations
 
 import pytest
 
 from tenbridge.protocol.configuration import create_configuration, encode_configuration
 from tenbridge.replication.core import ReplicaCore
-from tenbridge.replication.messages import RecoveryReply, TokenRequest
+from tenbridge.replication.messages import Append, RecoveryReply, TokenReply, TokenRequest
 from tenbridge.replication.stop_records import RestartTokens
 from tests.simulation.shard_log_checkers import GuaranteeViolationError
 from tests.simulation.shard_log_stop_records import (
@@ -110,6 +111,57 @@ def test_two_replicas_without_a_witness_restart_at_once_beside_a_dead_one():
     stop_after_poll(cluster, *nodes)
     nodes[1].start()
     restart_node(cluster, nodes[0])
+
+
+@pytest.mark.parametrize("is_death_first", [False, True])
+@pytest.mark.parametrize("delay_s", [0, 0.002, 0.05, 0.5, 1.5])
+def test_restart_that_follows_another_at_once_survives_a_death(delay_s, is_death_first):
+    for seed, order in enumerate(permutations(range(3))):
+        cluster, *nodes = start_site(seed)
+        first, second, dead_node = (nodes[index] for index in order)
+        stop_after_poll(cluster, first)
+        write_entry(cluster)
+        if is_death_first:
+            cluster.kill(dead_node)
+        else:
+            # The first recovery ends only after the second stop.
+            cut_link(cluster, first, dead_node)
+        first.start()
+        cluster.run_for(delay_s)
+        stop_after_poll(cluster, second)
+        cluster.run_for(2)
+        cluster.kill(dead_node)
+        restart_node(cluster, second)
+        write_entry(cluster)
+
+
+def test_issuer_repeats_a_lost_confirmation_after_its_own_restart():
+    cluster, dead_node, first, second, _ = start_site()
+    stop_after_poll(cluster, first)
+    cluster.kill(dead_node)
+    cluster.filter_message = lambda sender, recipient, message: (
+        sender != second.name or not isinstance(message, TokenReply)
+    )
+    first.start()
+    cluster.run_for(0.1)
+    stop_after_poll(cluster, second)
+    cluster.filter_message = None
+    second.start()
+    write_entry(cluster)
+
+
+@pytest.mark.parametrize("stop", [stop_for_exec, stop_after_poll])
+def test_restarted_replica_does_not_wait_for_the_uncommitted_entry_of_a_dead_leader(stop):
+    cluster, leader, follower, _, _ = start_site()
+    stop(cluster, follower)
+    cluster.filter_message = lambda sender, recipient, message: not isinstance(message, Append)
+    cluster.submit_write()
+    cluster.run_for(0.05)
+    follower.start()
+    cluster.run_until(lambda: follower.core.recovery.is_complete)
+    cluster.kill(leader)
+    cluster.filter_message = None
+    write_entry(cluster)
 
 
 def test_replica_with_another_lease_duration_waits_for_every_peer():

@@ -327,6 +327,7 @@ class ReplicaCore:
         elif isinstance(message, TokenReply):
             self.tokens.receive_reply(sender, message)
             self.recovery.is_disk_confirmed |= self.tokens.is_record_confirmed()
+            self.recovery.release_position(self._get_durable_position())
         elif isinstance(message, StopNotice):
             if self.lease.is_after_restart(sender, message.probe_id):
                 self._pending_stop_notices[sender] = message

@@ -184,11 +184,20 @@ class RecoveryExchange:
 
         A replica that would count as damaged again after a crash has not caught up yet.
         """
-        if self.borrowed is not None and own_position >= self.borrowed:
+        if self.borrowed is not None and self._covers_position(own_position, self.borrowed):
             self.has_lost_entries = False
             if not self.is_loss_stored:
                 self.borrowed = None
                 self.deadline = NEVER
+
+    def _covers_position(self, own_position: Position, borrowed: Position) -> bool:
+        """A confirmed disk has forgotten nothing, and the holder of `borrowed` may die before sending it."""
+        return own_position >= borrowed or (
+            self.is_disk_confirmed
+            and not self.has_lost_entries
+            and own_position.log_index > 0
+            and get_generation(own_position.term) == get_generation(borrowed.term)
+        )
 
     def _start_round(self) -> None:
         self._replies = {}

@@ -93,13 +93,21 @@ class RestartTokens:
 
     def observe_process(self, peer: str, incarnation: int) -> IssuedToken:
         """Call it before any reply to a recovery request."""
-        issued = self.issued_tokens.get(peer)
-        if issued is None or issued.incarnation != incarnation:
-            self._last_token += 1
-            previous_token = NO_TOKEN if issued is None else issued.token
-            issued = IssuedToken(incarnation, self._last_token, previous_token, peer in self._restored_peers)
-            self.issued_tokens[peer] = issued
-            self._restored_peers.discard(peer)
+        issued, is_restored = self.issued_tokens.get(peer), peer in self._restored_peers
+        if issued is None:
+            previous_token = NO_TOKEN
+        elif issued.incarnation != incarnation:
+            previous_token = issued.token
+        elif is_restored:
+            # That process still runs, and needs a token that outlasts this replica's recovery.
+            previous_token = issued.previous_token
+        else:
+            return issued
+        self._last_token += 1
+        self._restored_peers.discard(peer)
+        issued = self.issued_tokens[peer] = IssuedToken(
+            incarnation, self._last_token, previous_token, is_restored
+        )
         return issued
 
     def answer_request(self, sender: str, request: TokenRequest) -> TokenReply | None:
