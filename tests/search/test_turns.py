@@ -74,6 +74,31 @@ def test_pause_before_the_read_refuses_only_a_search_without_time_left(indexed_s
     asyncio.run(run_search())
 
 
+@pytest.mark.parametrize(("input_wait_s", "error_type"), [(25, None), (1, OverloadedError)])
+def test_wait_for_the_body_is_no_congestion(indexed_shards, input_wait_s, error_type):
+    async def run_search():
+        engine, now = Gateway(indexed_shards).engine, read_clock()
+        engine.turns.congestion_time = now
+        request, origin = SearchRequest("q", timeout_ms=60_000), QueryOrigin(b"", b"", None)
+        with pytest.raises(error_type) if error_type else nullcontext():
+            await engine.search(request, origin, now - 25, ResponseBudget(), input_wait_s=input_wait_s)
+
+    asyncio.run(run_search())
+
+
+def test_wait_for_min_version_is_no_congestion(indexed_shards, monkeypatch):
+    async def run_search():
+        gateway = Gateway(indexed_shards)
+        search = asyncio.create_task(gateway.search(min_version=2, timeout_ms=60_000))
+        await wait_until(lambda: gateway.list_requests("site-01"))
+        monkeypatch.setattr("tenbridge.gateway.search.engine.read_clock", lambda: read_clock() + 25)
+        gateway.engine.turns.congestion_time = read_clock() + 25
+        gateway.site_versions.update({"site-01": 2, "site-02": 2, "site-03": 2})
+        assert (await search).model_version == 2
+
+    asyncio.run(run_search())
+
+
 def test_other_user_does_not_wait_for_a_burst():
     starts = asyncio.run(list_start_turns([(b"flooding", 1)] * 1_000 + [(b"other", 1)]))
     assert [user for user, _ in starts].index(b"other") == SEARCHES_PER_TURN + 1

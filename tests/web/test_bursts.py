@@ -10,6 +10,7 @@ from dataclasses import replace
 from types import SimpleNamespace
 from unittest.mock import Mock
 
+import pytest
 from prometheus_client import CollectorRegistry
 
 from tenbridge.audit.origins import SearchAuditor
@@ -20,6 +21,7 @@ from tenbridge.gateway.search.metrics import SearchMetrics
 from tenbridge.gateway.search.turns import TurnQueue
 from tenbridge.protocol.api import Coverage, SearchResponse
 from tenbridge.security.tls_session import TlsSession
+from tenbridge.web import routes
 from tenbridge.web.server import HANDSHAKE_THREAD_COUNT
 from tests.web.support import format_request, run_on_uvloop, start_server
 
@@ -27,8 +29,12 @@ from tests.web.support import format_request, run_on_uvloop, start_server
 class RecordingEngine:
     def __init__(self):
         self.turns, self.arrival_times, self.read_delays_s = TurnQueue(), [], []
+        self.input_waits_s = []
 
-    async def search(self, request, origin, arrival_time, budget, waits_for_sites, read_delay_s):
+    async def search(
+        self, request, origin, arrival_time, budget, waits_for_sites, read_delay_s, input_wait_s
+    ):
+        self.input_waits_s.append(input_wait_s)
         self.read_delays_s.append(read_delay_s)
         self.arrival_times.append(arrival_time)
         return SearchResponse(1, [], Coverage(1, 1, 1), [], 1.0)
@@ -36,8 +42,8 @@ class RecordingEngine:
 
 def list_search_routes(engine):
     auditor = SearchAuditor(SimpleNamespace(pseudonym_key="key", record_query_text=False))
-    routes = SearchRoute(engine, SearchMetrics(CollectorRegistry()), auditor).list_routes()
-    return [replace(route, roles=["loader"], is_read_only=True) for route in routes]
+    search_routes = SearchRoute(engine, SearchMetrics(CollectorRegistry()), auditor).list_routes()
+    return [replace(route, roles=["loader"], is_read_only=True) for route in search_routes]
 
 
 def connect_socket(context, address):
@@ -81,6 +87,28 @@ async def test_timeout_counts_the_wait_in_the_kernel(tmp_path):
             assert (await asyncio.to_thread(client.recv, 4_096)).startswith(b"HTTP/1.1 200")
     assert start_time - 0.1 < engine.arrival_times[0] < send_time + 0.25
     assert engine.read_delays_s[0] > 0.25
+
+
+@pytest.mark.parametrize(
+    ("path", "body"),
+    [("/v1/search", b'{"query": "cash"}'), ("/v1/search/batch", b'{"searches": [{"query": "cash"}]}')],
+)
+@run_on_uvloop
+async def test_wait_for_the_body_is_reported_to_the_engine(tmp_path, monkeypatch, path, body):
+    def read_body(*arguments):
+        read_event.set()
+        return routes.read_body(*arguments)
+
+    engine, read_event, request = RecordingEngine(), asyncio.Event(), format_request("POST", path, body)
+    monkeypatch.setattr("tenbridge.gateway.routes.search.read_body", read_body)
+    async with start_server(tmp_path, extra_routes=list_search_routes(engine)) as state:
+        client = await state.open_client()
+        client.writer.write(request[:-1])
+        await asyncio.wait_for(read_event.wait(), 20)
+        await asyncio.sleep(0.2)
+        client.writer.write(request[-1:])
+        assert (await client.reader.readline()).startswith(b"HTTP/1.1 200")
+    assert engine.input_waits_s[0] > 0.1
 
 
 @run_on_uvloop

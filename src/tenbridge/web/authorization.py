@@ -31,6 +31,7 @@ class _Authorization:
     prefetch_body: PrefetchBody
     arrival_time: float
     read_delay_s: float
+    start_time: float
     deadline: float = math.inf
 
 
@@ -50,7 +51,7 @@ async def start_authorization(
         delay_s = transport.measure_input_age() - (now - read_time)
         delay_s = delay_s if delay_s > MIN_READ_DELAY_S else 0.0
     request[_AUTHORIZATION_KEY] = _Authorization(
-        authorize, decode_timeout, prefetch_body, read_time - delay_s, delay_s
+        authorize, decode_timeout, prefetch_body, read_time - delay_s, delay_s, now
     )
     return await _check_token(request, None)
 
@@ -71,6 +72,11 @@ def get_arrival_time(request: web.Request) -> float:
 def get_read_delay(request: web.Request) -> float:
     """Return how long a request with a timeout has waited in the kernel for the event loop."""
     return request[_AUTHORIZATION_KEY].read_delay_s
+
+
+def measure_input_wait(request: web.Request) -> float:
+    """Return how long a request whose body has just been read has waited for that and for its token check."""
+    return read_clock() - request[_AUTHORIZATION_KEY].start_time
 
 
 def set_authorization_deadline(request: web.Request, deadline: float) -> None:

@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
 from aiohttp import web
@@ -27,7 +28,12 @@ from tenbridge.protocol.api import (
     SearchResponse,
 )
 from tenbridge.protocol.audit import QueryOrigin
-from tenbridge.web.authorization import get_arrival_time, get_read_delay, set_authorization_deadline
+from tenbridge.web.authorization import (
+    get_arrival_time,
+    get_read_delay,
+    measure_input_wait,
+    set_authorization_deadline,
+)
 from tenbridge.web.json import create_json_response, decode_json
 from tenbridge.web.route import Refusal
 from tenbridge.web.routes import Route, annotate_request, get_request_id, get_token, read_body
@@ -35,6 +41,8 @@ from tenbridge.web.routes import Route, annotate_request, get_request_id, get_to
 MAX_SEARCH_BODY_BYTES = 1024 * 1024
 # It is a header, so that a gateway of release 0.2.0 behind the same address ignores it.
 WAIT_PREFERENCE = "wait-for-sites"
+
+_INPUT_WAIT_KEY = web.RequestKey("input_wait_s", float)
 
 
 class SearchRoute:
@@ -88,7 +96,7 @@ class SearchRoute:
         arrival_time = get_arrival_time(request)
         try:
             with self._body_budget.open_reservation(get_token(request).name) as reserve_memory:
-                search = _decode_search(await read_body(request, MAX_BATCH_BODY_BYTES, reserve_memory))
+                search = _decode_search(await _read_search_body(request, reserve_memory))
                 set_authorization_deadline(request, arrival_time + get_timeout(search))
                 check_query(search.query)
                 origin = self._create_origin(request, search)
@@ -105,7 +113,7 @@ class SearchRoute:
         arrival_time = get_arrival_time(request)
         with self._body_budget.open_reservation(get_token(request).name) as reserve_memory:
             batch = decode_json(
-                await read_body(request, MAX_BATCH_BODY_BYTES, reserve_memory),
+                await _read_search_body(request, reserve_memory),
                 BatchSearchRequest,
                 MAX_JSON_VALUES,
             )
@@ -169,11 +177,23 @@ class SearchRoute:
     ) -> SearchResponse:
         waits_for_sites = WAIT_PREFERENCE in request.headers.get("Prefer", "")
         response = await self._engine.search(
-            search, origin, get_arrival_time(request), budget, waits_for_sites, get_read_delay(request)
+            search,
+            origin,
+            get_arrival_time(request),
+            budget,
+            waits_for_sites,
+            get_read_delay(request),
+            request[_INPUT_WAIT_KEY],
         )
         self._metrics.latency.observe(response.took_ms / 1000)
         self._metrics.coverage.observe(response.coverage.fraction)
         return response
+
+
+async def _read_search_body(request: web.Request, reserve_memory: Callable[[int], Awaitable[None]]) -> bytes:
+    body = await read_body(request, MAX_BATCH_BODY_BYTES, reserve_memory)
+    request[_INPUT_WAIT_KEY] = measure_input_wait(request)
+    return body
 
 
 def _decode_search(body: bytes) -> SearchRequest:

@@ -91,6 +91,7 @@ class Query:
         "deadline",
         "future",
         "identifiers",
+        "input_wait_s",
         "lexical",
         "origin",
         "page",
@@ -109,6 +110,8 @@ class Query:
         self.request = request
         self.origin = origin
         self.arrival_time = self.read_time = arrival_time
+        # The wait for the body, the token check and the model version, which is no congestion.
+        self.input_wait_s = 0.0
         timeout_s = get_timeout(request)
         margin_s = min(DEADLINE_MARGIN_FRACTION * timeout_s, MAX_DEADLINE_MARGIN_S)
         self.deadline = arrival_time + timeout_s - margin_s
