@@ -3,26 +3,31 @@
 import asyncio
 from contextlib import nullcontext
 from itertools import groupby
+from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 
 from tenbridge.clock import read_clock
 from tenbridge.errors import DeadlineExceededError, OverloadedError
-from tenbridge.gateway.search import scatter
+from tenbridge.gateway.search import engine, scatter
 from tenbridge.gateway.search.responses import ResponseBudget
 from tenbridge.gateway.search.turns import SEARCHES_PER_TURN, TurnQueue
+from tenbridge.limits import MAX_FILTER_FIELDS, MAX_FILTER_VALUES
 from tenbridge.protocol.api import SearchRequest
 from tenbridge.protocol.audit import QueryOrigin
+from tenbridge.terms import filters
 from tests.search.test_engine import Gateway
 from tests.support.async_waiting import wait_until
 
 
-async def list_start_turns(requests):
+async def list_start_turns(requests, cpu_time_s=0):
     """Return the user and the turn of each (user, cost) pair, in the order of their starts."""
     turns, starts, turn_index = TurnQueue(), [], 0
 
     async def start_request(user, cost):
         await turns.wait_for_turn(user, cost, 60)
+        turns.charge_time(cpu_time_s)
         starts.append((user, turn_index))
 
     results = asyncio.gather(*(start_request(*request) for request in requests))
@@ -91,11 +96,54 @@ def test_wait_for_min_version_is_no_congestion(indexed_shards, monkeypatch):
         gateway = Gateway(indexed_shards)
         search = asyncio.create_task(gateway.search(min_version=2, timeout_ms=60_000))
         await wait_until(lambda: gateway.list_requests("site-01"))
-        monkeypatch.setattr("tenbridge.gateway.search.engine.read_clock", lambda: read_clock() + 25)
+        monkeypatch.setattr(engine, "read_clock", lambda: read_clock() + 25)
         gateway.engine.turns.congestion_time = read_clock() + 25
         gateway.site_versions.update({"site-01": 2, "site-02": 2, "site-03": 2})
         assert (await search).model_version == 2
 
+    asyncio.run(run_search())
+
+
+def test_plain_search_gets_several_turns_between_two_slow_filters(indexed_shards, monkeypatch):
+    class RecordingQuery(engine.Query):
+        def __init__(self, request, *arguments):
+            super().__init__(request, *arguments)
+            filter_flags.append(bool(request.filter))
+
+    async def run_searches():
+        gateway = Gateway(indexed_shards)
+        tasks = [asyncio.create_task(gateway.search(filter={"name": "x" * 2_000})) for _ in range(20)]
+        tasks.append(asyncio.create_task(gateway.search()))
+        for _ in range(8):
+            await asyncio.sleep(0)
+        assert filter_flags == [True, False]
+        await wait_until(lambda: len(filter_flags) == len(tasks))
+        for task in tasks:
+            task.cancel()
+
+    filter_flags = []
+    monkeypatch.setattr(engine, "Query", RecordingQuery)
+    monkeypatch.setattr(engine, "time", SimpleNamespace(thread_time=lambda: 0.03 * sum(filter_flags)))
+    asyncio.run(run_searches())
+
+
+@pytest.mark.parametrize(("cpu_time_s", "expected_turn_count"), [(0.001, 1), (0.005, 3), (60, 9)])
+def test_slow_request_uses_up_a_bounded_number_of_further_turns(cpu_time_s, expected_turn_count):
+    starts = asyncio.run(list_start_turns([(b"user", SEARCHES_PER_TURN)] * 4, cpu_time_s))
+    assert starts[3][1] - starts[2][1] == expected_turn_count
+
+
+@pytest.mark.xfail(reason="a filter is encoded in one turn", raises=AssertionError, strict=True)
+def test_largest_filter_is_encoded_in_several_turns(indexed_shards, monkeypatch):
+    async def run_search():
+        conditions = {f"field_{index}": ["Müller"] * MAX_FILTER_VALUES for index in range(MAX_FILTER_FIELDS)}
+        search = asyncio.create_task(Gateway(indexed_shards).search(filter=conditions))
+        while not (encode_values.called or search.done()):
+            await asyncio.sleep(0)
+        search.cancel()
+        assert 0 < encode_values.call_count < MAX_FILTER_FIELDS
+
+    monkeypatch.setattr(filters, "_encode_values", encode_values := Mock(wraps=filters._encode_values))
     asyncio.run(run_search())
 
 

@@ -55,6 +55,9 @@ def decode_json(
 
 def _check_value_count(body: bytes, max_value_count: int) -> None:
     """Each member of an array or object follows a comma or an opening bracket that is outside all strings."""
+    # Counting inside the strings too gives an upper bound, at a fraction of the cost.
+    if sum(map(body.count, b",[{")) <= max_value_count:
+        return
     # A member has at most four quotes. A body with more has too many members before the unsplit remainder.
     parts = body.replace(b"\\\\", b"").replace(b'\\"', b"").split(b'"', 4 * (max_value_count + 1))
     structure = b"".join(parts[::2])

@@ -14,6 +14,9 @@ SEARCHES_PER_TURN = 16
 LONG_TURN_S = 0.02
 _INITIAL_SEARCH_TIME_S = 0.0005
 _SMOOTHING = 0.2
+# Enough for the searches in progress to reach their next wait for a timer or a reply.
+_MAX_CHARGED_TURNS = 8
+_CHARGED_TURN_S = 0.002
 # The rest of the timeout covers the error of the estimate.
 _EXPECTED_WAIT_FRACTION = 0.8
 
@@ -70,6 +73,12 @@ class TurnQueue:
         finally:
             self._add_cost(user, -cost)
         return read_clock() - start_time
+
+    def charge_time(self, cpu_time_s: float) -> None:
+        """Let a started request use up one further turn per `_CHARGED_TURN_S` that it has taken."""
+        turn_count = min(int(cpu_time_s / _CHARGED_TURN_S), _MAX_CHARGED_TURNS)
+        self._started_cost += turn_count * SEARCHES_PER_TURN
+        self._schedule_turn()
 
     def _add_cost(self, user: bytes, cost: int) -> None:
         self._total_cost += cost
