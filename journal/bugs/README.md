@@ -218,6 +218,7 @@ One file per bug, with its cause, fix and test.
 - [A lagging gateway withheld responses with "the disk is too slow"](lagging-gateway-withholds-responses.md)
 - [A large audit block could not be exported](large-audit-block-is-not-exported.md)
 - [The term index of large documents was never saved](large-documents-term-index-not-saved.md)
+- [One user's long filters made a gateway refuse another user's plain searches (partly open)](large-filters-fail-other-users.md)
 - [A case whose id was a large double survived its deletion](large-float-case-is-not-deleted.md)
 - [A large write was sent to the followers again and again, and found a new leader late](large-writes-are-resent.md)
 - [A gateway answered a burst after its timeout (partly open)](late-answers-in-bursts.md)
@@ -444,7 +445,7 @@ One file per bug, with its cause, fix and test.
 - [A slow follower stalls its shards when another node stops (open)](slow-follower-stalls-failover.md)
 - [One slow disk at a leader stopped its site](slow-leader-disk.md)
 - [One slow node throttled bulk loads](slow-node-throttles-bulk-loads.md)
-- [Clients that read slowly were disconnected as stalled](slow-readers-are-disconnected.md)
+- [Clients that read slowly were disconnected as stalled (partly open)](slow-readers-are-disconnected.md)
 - [Search bodies had no memory bound](slow-search-bodies.md)
 - [Slow training also failed the term statistics](slow-training-fails-statistics.md)
 - [Small faults that testers had only suspected](small-faults-from-leads.md)
@@ -494,6 +495,7 @@ One file per bug, with its cause, fix and test.
 - [Valid rows no longer loaded](valid-rows-no-longer-load.md)
 - [Two invalid bodies got 500](validation-error-gives-500.md)
 - [The vocabulary dropped words that every bank holds](vocabulary-drops-shared-words.md)
+- [An idle gateway refused a search that had waited for its body or its version](waiting-search-refused-on-idle-gateway.md)
 - [One user's waiting searches filled a gateway's connections](waiting-searches-fill-connections.md)
 - [Refused, broad and retried creations of watches had side effects](watch-creation-faults.md)
 - [Watches judged earlier writes under the current policy](watch-misjudges-policy-changes.md)

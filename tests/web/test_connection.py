@@ -14,6 +14,7 @@ from cryptography.hazmat.primitives.asymmetric import rsa
 
 from tenbridge.web import protocol, server
 from tenbridge.web.parser import MAX_HEADER_BYTES, MAX_LINE_BYTES, RequestParser
+from tenbridge.web.tls_transport import TlsTransport
 from tests.support.async_waiting import wait_until
 from tests.web.certificates import write_certificates
 from tests.web.support import LARGE_BODY, SECRET, format_request, run_on_uvloop, start_server
@@ -251,6 +252,22 @@ async def test_slow_reader_is_not_stalled_while_the_kernel_buffers_its_response(
                 await wait_until(lambda: connection.writing_paused)
                 connection.check_progress(1.0)
                 assert connection.stall_s == 0
+
+
+@pytest.mark.xfail(reason="progress counts acknowledged bytes only", raises=AssertionError, strict=True)
+@run_on_uvloop
+async def test_steady_reader_is_not_stalled_while_its_receive_window_is_closed(tmp_path, monkeypatch):
+    """The client reads 1,500 bytes per second, and its kernel acknowledges them in steps of 100 KB."""
+    monkeypatch.setattr(server, "CHECK_INTERVAL_S", 3_600)
+    async with start_server(tmp_path) as state:
+        await state.open_client(format_request("GET", "/large"))
+        await wait_until(lambda: any(each.writing_paused for each in state.server._connections))
+        [connection], read_bytes = state.server._connections, 0
+        monkeypatch.setattr(TlsTransport, "count_delivered_bytes", lambda _: read_bytes // 100_000 * 100_000)
+        for _ in range(100):
+            read_bytes += 1_500
+            connection.check_progress(1.0)
+            assert connection.stall_s < protocol.STALL_TIMEOUT_S
 
 
 @pytest.mark.parametrize("has_few_descriptors", [False, True])
