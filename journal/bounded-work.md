@@ -42,7 +42,10 @@ Each cell gives the figure before and after the changes.
   the filter has hidden its document, unless every read checked the filter too. `test_work_of_a_share_filter_change_does_not_grow_with_the_approvals` is an expected failure.
 - **Responses in flight** are limited only by the admitted searches. A tester saw 1.6 GB for 100 responses of 15 MB, and no other user's search failed.
 - **`chunk-ids` has no pages.** Its reply fails at the frame limit, about five million short ids of one shard.
+- **A case deletion** finishes the pair updates of the whole shard before it answers, those of other users included.
 - **A restore's entry of pairs** still reads their texts. The site is closed meanwhile.
+
+The expected failures are in `tests/known_issues/test_unbounded_work.py`.
 
 **Tests.** `tests/node/test_bounded_pages.py`, `test_deletions_wait_for_their_barriers_together_but_not_for_their_turn`, `test_entries_with_pairs_read_no_stored_text`,
 `test_lookup_of_the_most_values_may_escape_them` and `test_only_the_filtered_fields_of_requested_documents_are_indexed`.

@@ -102,3 +102,36 @@ A tester who wrote none of this code read every removed or changed line of `git 
 `test_children_refuse_all_but_revocations_while_the_parent_is_paused` failed once in CI, when its client reconnected to the paused parent. A response that precedes the request's body ends its connection,
 as it did before, and the test's refused search can be such a response. With the body delayed by 50 ms, the test failed in one of two runs. The revocation now uses a second connection to the same child.
 An independent review found the test wrong and the revocation as strict as before, but the final check could then miss that child. As it proposed, that check now connects to each process again.
+
+## The last fixes of 0.3.0
+
+An independent review covered e472152a to c3812049. It read the whole diff, ran the removed or changed tests against the new source with `--runxfail`, and planted defects in copies.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_late_site_behind_a_firewall_saves_documents_without_a_coordinator` | The first put had to succeed, and was now repeated for 120 s | **Weakened.** The original passed 5 of 5 runs under load. Restored. |
+| `test_search_with_an_unread_body_ends_at_the_default_timeout` | 20 s instead of 2 | **Weakened.** It passed with a planted deadline of 10 s. Restored to 2. |
+| `test_stalled_builds_of_one_replica_in_three_do_not_delay_bulk_puts` | An expected failure became strict, with 0.5 s instead of 2 | **Weakened.** A healthy put took up to 0.42 s, so slowness could satisfy the mark. Replaced, as described below. |
+| `test_record_that_matches_again_before_a_large_load_gives_an_event`, `test_work_of_a_put_does_not_grow_with_the_pairs_of_its_document` | Expected failures were replaced by tests of level 2 | **Weakened.** Both bugs remain at level 1. They run at both levels in `known_issues/test_feature_level_1.py`, and are listed. |
+| The fault check's client | Only the waits for the server count | **Accepted.** On saturated cores, 457 requests exceeded the former limit, and none did by the kernel's timestamps. Both clients catch each planted delay of an accept, handshake, answer or body. |
+| Seeds, fault models and checkers | Additions only | **Unchanged.** Both harnesses give equal counters in 70 simulated runs. |
+| Cursors, stored rows, leader probes, backpressure, private copies, screening, half-closes, readiness, sampling, authorisation, key counts, audit copies, scans, the database | Moved or rewritten | **As strict,** or stricter |
+| `search/test_turns.py`, a quoted CRLF, titles and initials | The rule changed | **Accepted.** Each change is recorded with its cost. |
+| `known_issues/test_http.py` | Deleted; its mark was not strict | **Accepted.** `web/test_bursts.py` covers three causes, but no test times a whole burst. |
+| `test_previous_host_serves_no_other_site_after_a_restore_at_a_new_address` | None; its mark was not strict | Now strict. The refusal must last for 30 s, so a node that is still starting cannot pass it. |
+
+No suspect depended on speed: 52 tests passed three to five times on overloaded cores. The console's new tests were only read.
+
+**The stalled builds.** On processes, no assertion is independent of speed. A bound in seconds fails on a slow machine without the fault. And on a slow machine the leader can resign
+before the puts have filled the backlog, so an assertion that no put waits for the resignation can pass. The test now runs the real limiter, health checks and balancer in virtual time, with the original
+bound of 2 s. Its put waits 3.0 s, near the 3.3 s on processes. `process/test_stalled_node.py` still covers the resignation on processes.
+
+**Not repaired:**
+
+- The fault check's `deadlines` has never reported a batch without a response, because it selects only `search` records. A gateway that answered no batch gave no such violation.
+- Its new client misses a server that slowly reads a request above the socket's buffers. The workload's requests have at most 100 KB.
+- No implementation can pass `test_gateway_without_cpu_at_the_deadline_answers_in_time`, which blocks for the whole timeout. With a shorter block, a lagging gateway may answer at half of the time, so a busy machine could pass.
+- `test_node_that_a_move_restarts_needs_no_peer` tests nothing if its SIGSTOP comes after the new process has met its peers.
+
+**Known issues without an expected failure:** the timing of secret sharing, a member's false hits and audit flooding, the clocks of watches at level 1, a gateway with more requests than it can refuse in time,
+and the goals that only a long run shows.

@@ -74,5 +74,5 @@ and `test_load_beside_a_slow_node_reaches_half_the_rate_without_it` in `tests/kn
 ## Still open
 
 The handover takes about 5 to 10 s, and bulk puts wait until then. Admitting them would remove the limit that protects searches.
-The expected failure `test_stalled_builds_of_one_replica_in_three_do_not_delay_bulk_puts` in `tests/known_issues/test_slow_disks.py` allows 0.5 s per put,
-on real processes. With the former bound of 2 s, a slow machine could pass, so the mark could not be strict.
+The expected failure `test_stalled_builds_of_one_replica_in_three_do_not_delay_bulk_puts` in `tests/known_issues/test_slow_disks.py` allows 2 s per put,
+in virtual time. On real processes, a slow machine could pass that bound, and could exceed one of 0.5 s without the fault.

@@ -1,6 +1,7 @@
 """State from before a restore must not be served after it."""
 
 import shutil
+import time
 from pathlib import Path
 
 import pytest
@@ -40,7 +41,9 @@ def admin(cluster):
             5,
             True,
             marks=pytest.mark.xfail(
-                reason="nothing tells the other site of the restore", raises=pytest.fail.Exception
+                reason="nothing tells the other site of the restore",
+                raises=pytest.fail.Exception,
+                strict=True,
             ),
         ),
     ],
@@ -105,8 +108,11 @@ def test_previous_host_serves_no_other_site_after_a_restore_at_a_new_address(
             cluster.restart(NODE, *absent_names)
             # Without the informed sites, too few confirm a search's version.
             assert misses_record or wait_until(search_previous_host).hits == []
-            with pytest.raises(PermissionDeniedError):
-                requester.get_access_request(request_id)
+            # A node that has just started may refuse for another reason, so the refusal must last.
+            for _ in range(300 if misses_record else 1):
+                with pytest.raises(PermissionDeniedError):
+                    requester.get_access_request(request_id)
+                time.sleep(0.1)
         finally:
             stop_groups([ProcessGroup(child.pid, str(kit))], 0)
             child.wait()

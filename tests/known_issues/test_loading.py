@@ -8,8 +8,8 @@ from tenbridge.errors import ConflictError, InvalidRequestError
 from tests.known_issues.support import SETTINGS, SINGLE_NODE, KnownIssueError, detect_known_issue
 from tests.loading.memory_site import MemorySite, create_chunks
 from tests.loading.support import read_file, write_file
-from tests.loading.test_pdf_files import SCAN, SECRET, draw_card, draw_letter, draw_pdf
-from tests.loading.test_word_files import WHITE, create_with_shape
+from tests.loading.test_pdf_files import LETTER, SCAN, SECRET, draw_card, draw_letter, draw_pdf, draw_scan
+from tests.loading.test_word_files import WHITE, create_with_element, create_with_shape
 from tests.loading.test_workbooks import create_workbook
 from tests.support.commands import run_command
 
@@ -123,3 +123,48 @@ def test_cell_under_a_chart_is_not_shared(tmp_path):
     text, _ = read_file(tmp_path, ".xlsx", content, workbooks_as_text=True)
     with detect_known_issue():
         assert "Varga" not in text
+
+
+@pytest.mark.xfail(reason="a DOCX file has no positions of text", raises=KnownIssueError, strict=True)
+def test_text_under_a_picture_in_a_docx_is_not_shared(tmp_path):
+    content = create_with_element(
+        '<w:drawing><x:anchor><x:extent cx="1500000" cy="200000"/><x:wrapNone/><a:graphic><a:graphicData>'
+        "<x:pic><x:blipFill><a:blip/></x:blipFill></x:pic></a:graphicData></a:graphic></x:anchor></w:drawing>"
+    )
+    text, _ = read_file(tmp_path, ".docx", content)
+    with detect_known_issue():
+        assert "Varga" not in text
+
+
+@pytest.mark.xfail(reason="an e-mail's markup is not laid out", raises=KnownIssueError, strict=True)
+def test_text_under_a_picture_in_an_email_is_not_shared(tmp_path):
+    content = (
+        "From: a@example.com\nSubject: Note\nContent-Type: text/html\n\n<p>The informant is Varga.</p>"
+        '<img src="cid:cover" style="position:absolute;top:0;left:0;width:600px;height:80px">'
+    )
+    text, _ = read_file(tmp_path, ".eml", content)
+    with detect_known_issue():
+        assert "Varga" not in text
+
+
+@pytest.mark.xfail(reason="an OCR program stores its text so", raises=KnownIssueError, strict=True)
+def test_text_under_a_picture_of_the_whole_page_is_not_shared(tmp_path):
+    def draw_page(canvas):
+        for index in range(5):
+            canvas.drawString(60, 700 - 20 * index, LETTER)
+        canvas.drawString(120, 350, SECRET)
+        draw_scan(canvas)
+
+    text, _ = read_file(tmp_path, ".pdf", draw_pdf(draw_page))
+    with detect_known_issue():
+        assert "Varga" not in text
+
+
+@pytest.mark.xfail(reason="nothing relates the two files", raises=KnownIssueError, strict=True)
+def test_private_file_that_is_edited_and_moved_to_another_directory_is_not_shared(tmp_path):
+    site, path = MemorySite(), write_file(tmp_path / "files/old.txt", "The informant is a teller.")
+    site.load_paths(path.parent, default_flag=True)
+    path.unlink()
+    site.load_paths(write_file(tmp_path / "other/new.txt", "A teller is the informant.").parent)
+    with detect_known_issue():
+        assert not site.shared_texts

@@ -5,7 +5,9 @@ import pytest
 from tenbridge.gateway.writes.writer import WRITE_TIMEOUT_S
 from tests.known_issues.support import KnownIssueError, detect_known_issue
 from tests.simulation.shard_log_cluster import SimulatedCluster
+from tests.simulation.shard_log_stop_records import stop_after_poll
 from tests.simulation.test_shard_log_scenarios import start_cluster, write_entry
+from tests.simulation.test_stop_records import start_site
 from tests.simulation.voter_scenarios import demote_node
 
 RECOVERY_TIMEOUT_S = 60
@@ -69,3 +71,18 @@ def test_slow_node_and_one_peer_serve_directly_after_a_load(write_count):
     cluster.run_for(WRITE_TIMEOUT_S)
     with detect_known_issue():
         assert cluster.counters["writes"] > acknowledged_count
+
+
+@pytest.mark.xfail(reason="the absent voter has issued no token", raises=KnownIssueError, strict=True)
+def test_shard_survives_a_death_during_a_restart_that_began_while_the_third_node_was_down():
+    cluster, leader, restarted_node, absent_node, *_ = start_site()
+    stop_after_poll(cluster, absent_node)
+    cluster.run_for(1)
+    stop_after_poll(cluster, restarted_node)
+    absent_node.start()
+    cluster.run_for(1)
+    cluster.kill(leader)
+    restarted_node.start()
+    cluster.run_for(RECOVERY_TIMEOUT_S)
+    with detect_known_issue():
+        assert restarted_node.has_lease()

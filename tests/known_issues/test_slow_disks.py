@@ -4,12 +4,20 @@ import itertools
 import random
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
+from tenbridge.errors import NotLeaderError
+from tenbridge.node.maintenance.health import NodeHealth
+from tenbridge.node.maintenance.leadership import LeadershipBalancer
+from tenbridge.node.state import backlog
+from tenbridge.service import TaskSet
 from tests.known_issues.support import SETTINGS, KnownIssueError, detect_known_issue
 from tests.process.support import apply_patches, get_data_directory, list_replica_nodes
+from tests.simulation.rollout_consortium import read_time, run_in_virtual_time
 from tests.support import wait_until
 
 SLOW_NODE = "site-00-node-0"
@@ -56,16 +64,38 @@ def measure_load_rate(cluster, texts, duration_s):
 
 
 @pytest.mark.xfail(reason="puts wait until the leader resigns", raises=KnownIssueError, strict=True)
-def test_stalled_builds_of_one_replica_in_three_do_not_delay_bulk_puts(cluster):
-    loader, texts = cluster.create_client(role="loader"), create_prose_texts()
-    Path(f"{get_data_directory(cluster, SLOW_NODE) / 'terms'}.hang-fsync").touch()
-    for batch_index in range(20):
-        documents = [{"id": f"{batch_index}-{index}", "text": text} for index, text in enumerate(texts)]
-        start_time = time.monotonic()
-        assert loader.put_documents(documents).acknowledged == len(texts)
-        with detect_known_issue():
-            # A resignation takes over 2 s, so it cannot end while puts of this duration fill the backlog.
-            assert time.monotonic() - start_time < 0.5
+def test_stalled_builds_of_one_replica_in_three_do_not_delay_bulk_puts(monkeypatch):
+    """The node's limiter, health checks and balancer run in virtual time, while one write hangs."""
+    monkeypatch.setattr(backlog, "read_clock", read_time)
+    monkeypatch.setattr(backlog, "measure_write_seconds", read_time)
+    replica = Mock(record=None, log=Mock(has_slow_disk=False, has_recent_disk_lag=False))
+    replica.state.hidden_records.has_unknown_ids.return_value = False
+    replica.state.directory.is_marked_corrupt.return_value = False
+    replica.terms.is_falling_behind.return_value = False
+    replica.terms.count_backlog_bytes.return_value = backlog.MAX_NODE_BACKLOG_BYTES
+    shards = Mock(replicas={0: replica}, record=None)
+    budget = Mock(acquire_bytes=AsyncMock(), estimate_search_rate=lambda: 0)
+
+    def require_leadership():
+        if replica.log.resign_to_writable_follower.called:
+            raise NotLeaderError("resigned")
+
+    async def measure_wait():
+        """Return the time until the put is admitted, or may go to another leader."""
+        tasks, start_time = TaskSet(), read_time()
+        health = NodeHealth(shards, Mock(), Mock(is_stalled=False), Mock(is_stalled=False), tasks)
+        LeadershipBalancer(shards, health, tasks)
+        with suppress(NotLeaderError):
+            async with backlog.BacklogLimiter(shards, budget).reserve_bytes(10**6, require_leadership):
+                pass
+        wait_s = read_time() - start_time
+        await tasks.close()
+        return wait_s
+
+    wait_s = run_in_virtual_time(measure_wait())
+    assert wait_s < backlog.MAX_BACKLOG_WAIT_S / 2
+    with detect_known_issue():
+        assert wait_s < 2
 
 
 def test_load_beside_a_slow_node_reaches_half_the_rate_without_it(cluster):

@@ -106,7 +106,7 @@ def test_late_site_behind_a_firewall_saves_documents_without_a_coordinator(start
         cluster.restart(*late_names)
     gateway = Gateway(cluster, "site-02")
     wait_until(lambda: gateway.search("text").get("model_version") == version)
-    wait_until(lambda: gateway.send("PUT", "/v1/documents/report", "loader", {"text": "text"}).is_success)
+    assert gateway.send("PUT", "/v1/documents/report", "loader", {"text": "text"}).status_code == 200
     assert wait_until(lambda: gateway.search("text").get("hits"))[0]["id"] == "report"
 
 

@@ -174,7 +174,7 @@ UNREAD_BODIES = pytest.mark.parametrize(
 def test_search_with_an_unread_body_ends_at_the_default_timeout(monkeypatch, options, padding_bytes):
     monkeypatch.setattr(prefetch, "PREFETCH_BUDGET_BYTES", 0)
     assert UNKNOWN_TIMEOUT_S == DEFAULT_TIMEOUT_MS / 1000
-    assert fetch_status_during_stalled_check(options, padding_bytes, timeout_s=20) == 503
+    assert fetch_status_during_stalled_check(options, padding_bytes, timeout_s=2) == 503
 
 
 @pytest.mark.xfail(reason="`timeout_ms` is in the unread body", raises=TimeoutError, strict=True)
