@@ -133,5 +133,5 @@ bound of 2 s. Its put waits 3.0 s, near the 3.3 s on processes. `process/test_st
 - No implementation can pass `test_gateway_without_cpu_at_the_deadline_answers_in_time`, which blocks for the whole timeout. With a shorter block, a lagging gateway may answer at half of the time, so a busy machine could pass.
 - `test_node_that_a_move_restarts_needs_no_peer` tests nothing if its SIGSTOP comes after the new process has met its peers.
 
-**Known issues without an expected failure:** the timing of secret sharing, a member's false hits and audit flooding, the clocks of watches at level 1, a gateway with more requests than it can refuse in time,
+**Known issues without an expected failure:** the timing of secret sharing, a member's false hits and audit flooding, a gateway with more requests than it can refuse in time,
 and the goals that only a long run shows.

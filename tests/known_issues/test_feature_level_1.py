@@ -7,6 +7,8 @@ from unittest.mock import AsyncMock, MagicMock, Mock
 import pytest
 
 from tenbridge.errors import UnavailableError
+from tenbridge.node.maintenance.clock_exchange import ClockExchange
+from tenbridge.node.state import steady_clock
 from tenbridge.node.watches.registry import WatchRegistry
 from tenbridge.protocol.policy import SitePolicy
 from tenbridge.storage import pair_updates, put_history
@@ -70,3 +72,21 @@ def test_watches_can_learn_the_policy_that_preceded_a_change(tmp_path, feature_l
     store.commit(store.applied_index + 1, 1)
     with detect_known_issue():
         assert has_history(store)
+
+
+def test_time_of_puts_ignores_a_step_of_the_wall_clock(tmp_path, monkeypatch, feature_level):
+    wall_clock = SimpleNamespace(time=lambda: 1_000.0)
+    monkeypatch.setattr(steady_clock, "time", wall_clock)
+    monkeypatch.setattr(steady_clock, "read_clock", lambda: 5.0)
+    shards = Mock(clock=steady_clock.SteadyClock(), replicas={})
+    service = ClockExchange(
+        network=MagicMock(),
+        shards=shards,
+        level_file=Mock(level=feature_level),
+        directory=tmp_path,
+        tasks=Mock(),
+    )
+    asyncio.run(service._exchange_clocks())
+    wall_clock.time = lambda: 940.0
+    with detect_known_issue():
+        assert shards.clock.read_time_ms() == 1_000_000
