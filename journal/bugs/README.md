@@ -156,6 +156,7 @@ One file per bug, with its cause, fix and test.
 - [Responses below 16 MiB got `limit_exceeded`](false-size-errors.md)
 - [A token creation at a gateway with a fast clock deleted valid tokens](fast-clock-deletes-tokens.md)
 - [The fault check counted its own delays against the gateway](fault-check-counts-its-own-delays.md)
+- [Few rounds commit with 16 sites under faults (open)](few-rounds-commit-under-faults.md)
 - [The order of file names shares a private row](file-name-order-shares-row.md)
 - [A filter missed an equal value without a notice](filter-misses-equal-value.md)
 - [A list or operator in a filter value gave a plain "no match"](filter-value-list-without-notice.md)
@@ -260,7 +261,6 @@ One file per bug, with its cause, fix and test.
 - [A failed read of a mapped index file killed the node](mapped-read-sigbus.md)
 - [A member was neither searched nor listed as missing](member-omitted-silently.md)
 - [After a change of members during a build, one dead bank stopped every search](member-swap-needs-every-site.md)
-- [A brief memory shortage hung a node for ever](memory-cap-hangs-node.md)
 - [A brief memory shortage hung a node for ever](memory-cap-hangs-node.md)
 - [A missing notice, and a rounded minimum coverage](merged-answer.md)
 - [A changed `min_coverage` was ignored while a bank had not joined](min-coverage-while-joining.md)
