@@ -18,4 +18,4 @@ which expects 0.62 s, still fails. That figure holds for a follower's death, and
 
 **Cost.** One more round trip within the site after a change of leader, and two probes per second and follower for each waiting write.
 
-**Test.** `tests/transport/test_leader_probes.py`.
+**Test.** `tests/transport/test_leader_probes.py`. `test_silent_leader_delays_a_write_no_longer_than_a_silent_follower` is an expected failure.

@@ -10,6 +10,8 @@
 
 **Rejected.** Starting all pools' threads in advance misses the next pool that someone adds. A watchdog for any stall of the loop would also end a node that opens a large database, at every start.
 
-**Cost.** One idle thread, which reads the other threads' stacks every 2 s.
+**Cost.** One idle thread, which lists the other threads every 2 s.
+
+**A first version** searched their stacks for that call. At 4,000 times its rate, a tester crashed CPython 3.11.7 with it in three of four runs. It now reads the event for which the call waits.
 
 **Test.** `tests/test_thread_watchdog.py`.

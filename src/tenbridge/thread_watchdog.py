@@ -9,8 +9,6 @@ import sys
 import threading
 import time
 from contextlib import suppress
-from traceback import walk_stack
-from types import FrameType
 
 CHECK_INTERVAL_S = 2.0
 # Checks are counted, so that a pause of the process is no hang.
@@ -22,17 +20,17 @@ def start_thread_watchdog() -> None:
     threading.Thread(target=_monitor_thread_starts, name="thread watchdog", daemon=True).start()
 
 
-def _list_start_calls() -> list[FrameType]:
-    frames = (frame for top in sys._current_frames().values() for frame, _ in walk_stack(top))
-    return [frame for frame in frames if frame.f_code is threading.Thread.start.__code__]
+def _list_starting_threads() -> list[threading.Thread]:
+    """`Thread.start` waits for this event. Walking other threads' frames instead can crash CPython 3.11."""
+    return [each for each in threading.enumerate() if not each._started.is_set()]  # type: ignore[attr-defined]
 
 
 def _monitor_thread_starts() -> None:
-    check_counts: dict[FrameType, int] = {}
+    check_counts: dict[threading.Thread, int] = {}
     while True:
         with suppress(MemoryError):
             time.sleep(CHECK_INTERVAL_S)
-            check_counts = {frame: check_counts.get(frame, 0) + 1 for frame in _list_start_calls()}
+            check_counts = {each: check_counts.get(each, 0) + 1 for each in _list_starting_threads()}
             if max(check_counts.values(), default=0) >= HUNG_CHECK_COUNT:
                 with suppress(OSError):
                     os.write(sys.stderr.fileno(), _MESSAGE)

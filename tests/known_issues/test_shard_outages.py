@@ -86,3 +86,12 @@ def test_shard_survives_a_death_during_a_restart_that_began_while_the_third_node
     cluster.run_for(RECOVERY_TIMEOUT_S)
     with detect_known_issue():
         assert restarted_node.has_lease()
+
+
+@pytest.mark.xfail(reason="the election timeout is longer", raises=KnownIssueError, strict=True)
+def test_silent_leader_delays_a_write_no_longer_than_a_silent_follower():
+    cluster, leader, _, _ = start_cluster()
+    cluster.isolate(leader)
+    duration_s = cluster.run_until(lambda: set(cluster.list_leaders()) - {leader})
+    with detect_known_issue():
+        assert duration_s <= 0.62
